@@ -16,7 +16,7 @@ the other sites moved the group past the lost records that they held. The last c
 **Second fix.** A group that first passed a loss while the syncs were unavailable still skipped if it moved in that time, or if they never returned. Workers now also get gaps from a
 [second topic](bug-gap-lost-in-crash.md#power-loss); see `GapDurabilityTest`.
 
-**Open.** Both topics can be unavailable at once. A sink that took over during the outage also stores nothing, because its incomplete map would outrank the stored one.
-`GapDurabilityTest.lossAfterATakeoverDuringAnOutageOfTheSyncsIsInCommits` is expected to fail; no fix of that case was attempted.
+**Third fix.** A sink that took over during the outage stored nothing, because its incomplete map would outrank the stored one. It now writes that map to the second topic under a key of its own, from which
+conversions take only the losses. `GapDurabilityTest.lossAfterATakeoverDuringAnOutageOfTheSyncsIsInCommits` was the expected failure. If both topics are unavailable, only the sink knows the loss.
 
 **Cost.** Each new loss evaluates the positions of its partition again.

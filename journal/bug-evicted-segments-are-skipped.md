@@ -12,5 +12,14 @@
 
 **Cost.** It repeats all later incarnations after a move, until retention removes the evicted records.
 
-**Open.** A checkpoint whose own segment is evicted falls to the log start, so the reproduction now repeats three records and skips none.
-`positionInAnEvictedSegmentRepeatsNoRecord` is expected to fail; no fix was attempted.
+## The position itself is evicted
+
+**Symptom.** The reproduction then skipped nothing, but repeated three records: a checkpoint in an evicted incarnation fell to the log start.
+
+**Fix.** `EvictedSegmentSearch` scans the headers from the log start up to the first record that the checkpoint and its gaps do not cover.
+
+**Rejected.** Keeping the group's offset: a recreated topic's position is a seed, which reaches no offset, and a rewind must lower it. A binary search: topic IDs have no order.
+
+**Tests.** `OriginCommitGapTest.positionInAnEvictedSegmentRepeatsNoRecord`, a former expected failure, and `positionInAnEvictedSegmentPassesNoLostTail`.
+
+**Cost.** One scan of at most 100,000 offsets for each of at most 64 such positions per copy and worker. Beyond those limits the group repeats more.

@@ -49,7 +49,18 @@ The simulation's oracle required that skip too, in seeds 229 and 527; its lower 
 
 **Cost.** A consumer that commits records over 7 s after their deletion repeats after a move. Workers poll the log start of every partition with a local commit, and each change evaluates its positions again.
 
+## Retention overtakes a running consumer
+
+A running consumer that commits within 12 s of a deletion leaves the same log and commits as an application that deletes what it has read and then commits.
+A gap for both would freeze such an application's positions in plain use. But time-based retention deletes only old records, which a worker can see beforehand.
+
+**Fix.** `ExpiringOffsets` looks up, eight times per `retention.ms`, which offsets have reached three quarters of it. A commit that starts among them waits for a lookup of the log start, and gets a gap if that has passed its predecessor.
+
+**Test.** `RaisedStartTest.memberThatCommitsAtOnceHasAGapIfTheDeletedRecordsHadExpired`.
+
+**Cost.** Such a commit waits up to 0.4 s. If old records are deleted between their processing and the commit, sites with a longer retention repeat from there. Workers do not know a `retention.ms` that was set on a copy outside the configuration.
+
 ## Open
 
-A running consumer that commits within 12 s of a deletion leaves the same log and commits as an application that deletes what it has read and then commits. So does one whose site had no worker.
-A gap for both would freeze such an application's positions in plain use. `overtakenMemberThatCommitsAtOnceHasItsGap` is expected to fail.
+DeleteRecords by an operator and by the consuming application are the same request, so `overtakenMemberThatCommitsAtOnceHasItsGap`, which is expected to fail, and `deletionShortlyBeforeTheCommitOfAMemberHoldsNoSite`
+need different results for one history. `retention.bytes` also moves the log start past young records, and Kafka does not say why it moved. Without a worker, nobody sees the records before their deletion.

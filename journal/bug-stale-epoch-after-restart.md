@@ -26,6 +26,11 @@ trusting it would skip records.
 Two histories leave the same log, commit and samples if producers set old timestamps. In one, epoch 0 ends cleanly at offset 100, and a Sarama client reads to 150. In the other, epoch 0 reaches 150
 after the last sample, a Java client reads that far, and an unclean election replaces the offsets from 100 on. Both commit 150 in epoch 0. The first needs position 150, which makes the second skip 50 records.
 
-The same holds for a commit that a worker converts before its metadata shows the election, which `PositionSimulationTest` found. It stays at the epoch's end until the next commit.
-Converting it again would also apply to each commit from the last seconds before an unclean election, which is correct now. That would trade a repeat for a skip, and was not built.
-`StaleEpochRestartTest.commitThatPrecedesTheWorkersMetadataUpdateIsExact` is expected to fail.
+## A commit that precedes the worker's metadata
+
+**Symptom.** A commit that an origin's worker converted in the 5 s before it saw the election stayed at the epoch's end until the next commit, and for good if the group stopped.
+
+**Fix.** `CheckpointUpdater` judges such commits again. That was first rejected, because it also applies to each commit from the last seconds before an unclean election. It is now limited to a later epoch that
+was seen within 10 s of the last sample. To lose records after that sample, a replica would have to leave the in-sync set, the leader fail, and the replica be elected, all in that time.
+
+**Tests.** `StaleEpochRestartTest.commitThatPrecedesTheWorkersMetadataUpdateIsExact`, a former expected failure, and `commitInATailThatIsLostInAnOutageKeepsItsEpoch`.

@@ -1,6 +1,7 @@
 package io.sitemirror.worker.offsetsync;
 
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.proto.AdoptedRecord;
 import io.sitemirror.worker.proto.CopyEnd;
 import io.sitemirror.worker.proto.EndedEpoch;
 import java.util.List;
@@ -74,6 +75,11 @@ public interface OffsetTranslator {
         return commit;
     }
 
+    /** Returns whether this worker saw a later epoch so soon after {@code leaderEpoch} that no replica can have left and returned. */
+    default boolean hasEndedWithoutOutage(TopicPartition partition, int leaderEpoch) {
+        return false;
+    }
+
     /** Returns this worker's evidence about recent leader changes, for {@link #mergeEndedEpochs} at its peers. */
     default List<EndedEpoch> listEndedEpochs() {
         return List.of();
@@ -96,6 +102,17 @@ public interface OffsetTranslator {
     default long findContinuedRecord(TopicPartition partition, CopyEnd end) {
         return -1;
     }
+
+    /** Starts locating a commit among adopted records. The partition is invalidated once that improves its conversion. */
+    default void locateAdoptedCommit(TopicPartition partition, long offset) {}
+
+    /** Returns, by origin site, the positions among adopted records that have not been located. */
+    default Map<String, List<AdoptedRecord>> listAdoptedPositions(Predicate<String> siteFilter, int maxCountPerSite) {
+        return Map.of();
+    }
+
+    /** Applies the answers of {@code originSite} to queries from {@link #listAdoptedPositions}. */
+    default void locateAdoptedRecords(String originSite, List<AdoptedRecord> records) {}
 
     /** Converts the offset after a record of {@code leaderEpoch}, which is -1 if it is unknown. */
     @Nullable
@@ -143,6 +160,11 @@ public interface OffsetTranslator {
     /** Returns the last known log start or -1, and invalidates the partition when its log start passes {@code offset}. */
     default long watchLogStart(TopicPartition partition, long offset) {
         return findLogStart(partition);
+    }
+
+    /** Returns whether the record at {@code position} is known to have reached at least 3/4 of {@code retentionMs}. */
+    default boolean isExpiring(TopicPartition partition, OriginPosition position, long retentionMs) {
+        return false;
     }
 
     /** Returns whether the last known log start is above offset 0. */

@@ -85,6 +85,7 @@ final class PositionMirror {
     private final ShardSupervisor supervisor;
     private final PositionsServer server;
     private final CopyEndClient copyEndClient;
+    private final AdoptedRecordClient adoptedRecordClient;
     private final long startTimeMs;
     private Duration refreshInterval = MAX_REFRESH_INTERVAL;
     private List<WorkerInfo> localOwners = List.of();
@@ -118,6 +119,7 @@ final class PositionMirror {
                 this::countTranslation);
         server = new PositionsServer(site, this, context, transport, config, catalog);
         copyEndClient = new CopyEndClient(scheduler, context.offsets(), server::queryCopyEnds);
+        adoptedRecordClient = new AdoptedRecordClient(scheduler, context.offsets(), server);
         refillGate = new RefillGate(scheduler, context.problems(), server::queryLocalOwners);
         context.offsets()
                 .setChangeListener((partition, invalidated) ->
@@ -231,6 +233,7 @@ final class PositionMirror {
         supervisor.runTick(refreshInterval);
         refillGate.runTick();
         copyEndClient.runTick();
+        adoptedRecordClient.runTick();
         exports.removeIf(ExportSession::isClosed);
         for (PositionShard shard : shards) {
             List<PositionState> changedPositions = shard.takePositionsToExport();

@@ -16,6 +16,7 @@ import io.sitemirror.worker.position.session.ShardContext;
 import io.sitemirror.worker.position.state.GroupState;
 import io.sitemirror.worker.position.state.MirrorScope;
 import io.sitemirror.worker.position.wire.MessageCompression;
+import io.sitemirror.worker.proto.AdoptedRecord;
 import io.sitemirror.worker.proto.CopyEnd;
 import io.sitemirror.worker.proto.PositionsRequest;
 import io.sitemirror.worker.proto.PositionsResponse;
@@ -86,6 +87,9 @@ final class PositionsServer implements Requests.Handler {
                     .addAllEndedEpochs(context.offsets().listEndedEpochs())
                     .build()));
         }
+        if (request.getAdoptedRecordsCount() > 0) {
+            return describeAdoptedRecords(peerSite, request.getAdoptedRecordsList());
+        }
         if (request.getCopyEndsCount() > 0) {
             return request.getCopyEndOrigin().isEmpty()
                     ? verifyCopyEnds(peerSite, request.getCopyEndsList())
@@ -109,6 +113,19 @@ final class PositionsServer implements Requests.Handler {
         return CopyEndVerifier.verifyEnds(context.scheduler(), context.logs(), exportedEnds)
                 .thenApply(verdicts -> encodeResponse(
                         PositionsResponse.newBuilder().addAllCopyEnds(verdicts).build()));
+    }
+
+    private CompletableFuture<byte[]> describeAdoptedRecords(String peerSite, List<AdoptedRecord> queries) {
+        List<AdoptedRecord> exportedQueries = queries.stream()
+                .filter(query -> catalog.get().exportedTopics().containsKey(query.getTopic())
+                        && config.get().hasFlow(site, peerSite, query.getTopic()))
+                .filter(query -> query.getPartition() >= 0 && query.getOffset() >= 0)
+                .limit(AdoptedRecordReader.MAX_QUERY_COUNT)
+                .toList();
+        return AdoptedRecordReader.describeRecords(context.scheduler(), context.logs(), exportedQueries)
+                .thenApply(answers -> encodeResponse(PositionsResponse.newBuilder()
+                        .addAllAdoptedRecords(answers)
+                        .build()));
     }
 
     /** Confirms the ends that a local copy continues. It refutes none, because that copy may be behind or compacted. */
@@ -242,7 +259,7 @@ final class PositionsServer implements Requests.Handler {
                 .addAllCopyEnds(ends)
                 .build();
         // A release without verdicts takes the request for a query of groups, and lists its shards.
-        CompletableFuture<List<CopyEnd>> result = sendCopyEnds(originSite, request)
+        CompletableFuture<List<CopyEnd>> result = queryWorker(originSite, request)
                 .thenApply(response -> response.getShardsCount() == 0
                         ? response.getCopyEndsList()
                         : ends.stream()
@@ -255,7 +272,7 @@ final class PositionsServer implements Requests.Handler {
                     .toList();
             result = result.thenComposeAsync(
                     verdicts -> verdicts.isEmpty() && !sharedEnds.isEmpty()
-                            ? sendCopyEnds(
+                            ? queryWorker(
                                             otherSite,
                                             request.toBuilder()
                                                     .clearCopyEnds()
@@ -270,7 +287,7 @@ final class PositionsServer implements Requests.Handler {
     }
 
     /** Asks one worker of {@code peerSite}. The workers take turns. */
-    private CompletableFuture<PositionsResponse> sendCopyEnds(String peerSite, PositionsRequest request) {
+    CompletableFuture<PositionsResponse> queryWorker(String peerSite, PositionsRequest request) {
         List<HostPort> addresses = mirror.getOwners(peerSite).stream()
                 .map(WorkerInfo::address)
                 .distinct()

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -166,11 +167,18 @@ class MigrationIT {
         commitOffset(north, "lagging-at-north", ORIGIN, adopted.value());
         commitOffset(north, "current-at-north", ORIGIN, last.value());
         commitOffset(east, "lagging-at-east", COPY, adopted.offset());
+        east.alterConsumerGroupOffsets(
+                        "consumer-at-east",
+                        Map.of(COPY, new OffsetAndMetadata(adopted.offset(), Optional.of(0), "état")))
+                .all()
+                .get();
         commitOffset(east, "current-at-east", COPY, last.offset());
 
-        waitForOffset(east, "lagging-at-north", COPY, 0);
+        waitForOffset(east, "lagging-at-north", COPY, adopted.offset());
         waitForOffset(east, "current-at-north", COPY, last.offset());
+        // Without a leader epoch, the commit may be one that MirrorMaker 2 synced.
         waitForOffset(north, "lagging-at-east", ORIGIN, FIRST_OFFSET);
+        waitForOffset(north, "consumer-at-east", ORIGIN, adopted.value());
         waitForOffset(north, "current-at-east", ORIGIN, last.value());
     }
 

@@ -7,12 +7,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.testing.KnownBug;
+import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.offsetsync.LocalPosition.Kind;
+import io.sitemirror.worker.offsetsync.log.RecordSearch;
+import io.sitemirror.worker.proto.AdoptedRecord;
 import io.sitemirror.worker.testing.SimulatedLog;
 import io.sitemirror.worker.topic.AdoptedPrefix;
 import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -21,9 +25,14 @@ import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The copy holds ten adopted records that end at origin offset 100, and then a fence marker. */
 class AdoptedPrefixTranslationTest {
+    /** The origin offsets of the adopted records. MirrorMaker 2 has copied the last two again after a restart. */
+    private static final List<Long> ADOPTED_OFFSETS = List.of(92L, 93L, 94L, 95L, 96L, 97L, 98L, 99L, 98L, 99L);
+
     private final SimulatedSyncSite site = new SimulatedSyncSite(new Random(0));
     private final SimulatedLog copy = site.cluster.getLog(COPY);
     private final Uuid originId = site.cluster.getLog(ORIGIN).getTopicId();
@@ -34,7 +43,12 @@ class AdoptedPrefixTranslationTest {
         Header[] forwardedHeaders = {new RecordHeader(OriginHeader.KEY, new OriginHeader(Uuid.ONE_UUID, 0, 5).encode())
         };
         for (int index = 0; index < 10; index++) {
-            copy.appendRecords(List.of(new LogRecord(0, 0, null, null, index == 9 ? forwardedHeaders : new Header[0])));
+            copy.appendRecords(List.of(new LogRecord(
+                    0,
+                    getTimestamp(ADOPTED_OFFSETS.get(index)),
+                    null,
+                    encodeValue(ADOPTED_OFFSETS.get(index)),
+                    index == 9 ? forwardedHeaders : new Header[0])));
         }
         RemoteTopic topic = site.catalog
                 .get()
@@ -66,12 +80,82 @@ class AdoptedPrefixTranslationTest {
         assertThat(toOriginOffset(9)).isZero();
     }
 
+    @ParameterizedTest
+    @CsvSource({"91, 0", "93, 1", "95, 3", "96, 4", "97, 5", "98, 6", "99, 7"})
+    void positionInThePrefixIsAtTheFirstCopyOfItsNextRecord(long originOffset, long expectedOffset) {
+        OffsetTranslator translator = site.startWorker().translator;
+        OriginPosition position = new OriginPosition(originId, 0, originOffset);
+        translator.toLocal(COPY, position);
+        site.advanceSeconds(2);
+        assertThat(translator.toLocal(COPY, position)).isEqualTo(new LocalPosition(0, Kind.DIVERGED));
+
+        AdoptedRecord query = translator
+                .listAdoptedPositions(originSite -> true, 10)
+                .get("north")
+                .get(0);
+        LogRecord record =
+                new LogRecord(0, getTimestamp(query.getOffset()), null, encodeValue(query.getOffset()), new Header[0]);
+        int checksum =
+                RecordFingerprint.of(new OriginHeader(originId, 0, 0), record).checksum();
+        translator.locateAdoptedRecords(
+                "north",
+                List.of(query.toBuilder()
+                        .setTimestamp(record.timestamp())
+                        .setChecksum(checksum)
+                        .build()));
+        site.advanceSeconds(1);
+
+        assertThat(translator.toLocal(COPY, position)).isEqualTo(new LocalPosition(expectedOffset, Kind.DIVERGED));
+        assertThat(translator.listAdoptedPositions(originSite -> true, 10)).isEmpty();
+        assertThat(translator.toLocal(COPY, new OriginPosition(originId, 0, 99)).offset())
+                .as("later position before its answer")
+                .isEqualTo(expectedOffset);
+        assertThat(translator.toLocal(COPY, new OriginPosition(originId, 0, 90)).offset())
+                .as("rewind before its answer")
+                .isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 93", "5, 97", "7, 99", "8, 98"})
+    void commitInThePrefixIsAtTheOriginOffsetOfItsNextRecord(long copyOffset, long expectedOffset) {
+        for (long offset = 0; offset < 100; offset++) {
+            site.cluster
+                    .getLog(ORIGIN)
+                    .appendRecords(
+                            List.of(new LogRecord(0, getTimestamp(offset), null, encodeValue(offset), new Header[0])));
+        }
+        SimulatedSyncSite.Worker worker = site.startWorker();
+        OffsetTranslator translator = worker.translator;
+        translator.toOrigin(COPY, copyOffset, -1);
+        site.advanceSeconds(2);
+        translator.locateAdoptedCommit(COPY, copyOffset);
+        site.advanceSeconds(1);
+
+        AdoptedRecord query = translator
+                .listAdoptedPositions(originSite -> true, 10)
+                .get("north")
+                .get(0);
+        new RecordSearch(worker.process, site.cluster.createLogReader(worker.process), site.getIdPartition(ORIGIN))
+                .findOffset(
+                        query,
+                        Long.MAX_VALUE,
+                        offset -> translator.locateAdoptedRecords(
+                                "north",
+                                List.of(query.toBuilder().setOffset(offset).build())));
+        site.advanceSeconds(1);
+
+        assertThat(translator.toOrigin(COPY, copyOffset, -1).offset()).isEqualTo(expectedOffset);
+        assertThat(translator.toOrigin(COPY, copyOffset - 1, -1).offset())
+                .as("rewind before its answer")
+                .isZero();
+    }
+
     @Test
-    void positionInThePrefixRepeatsNoRecord() {
+    void positionInThePrefixRepeatsNoRecordWhileTheOriginIsUnreachable() {
         KnownBug.expectFailure(
                 "position-among-adopted-records",
                 "but was: 0L",
-                () -> assertThat(toLocal(99).offset()).as("translated offset").isEqualTo(9));
+                () -> assertThat(toLocal(97).offset()).as("translated offset").isEqualTo(5));
     }
 
     /** After a restart of MirrorMaker 2, the same prefix holds the origin offsets 92 to 99, and then 98 and 99 again. */
@@ -98,6 +182,15 @@ class AdoptedPrefixTranslationTest {
         copy.deleteRecordsBefore(12);
 
         assertThat(toLocal(99)).isEqualTo(new LocalPosition(12, Kind.RAISED));
+    }
+
+    /** Timestamps repeat, and are not in offset order. */
+    private static long getTimestamp(long originOffset) {
+        return 1_000 + originOffset % 3;
+    }
+
+    private static ByteBuffer encodeValue(long originOffset) {
+        return ByteBuffer.allocate(Long.BYTES).putLong(0, originOffset);
     }
 
     private void takeOver() {

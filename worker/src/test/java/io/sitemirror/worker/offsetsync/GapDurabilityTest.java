@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.client.OriginPosition;
-import io.sitemirror.testing.KnownBug;
 import io.sitemirror.worker.offsetsync.store.SyncTopic;
 import io.sitemirror.worker.testing.SimulatedLog;
 import java.util.List;
@@ -44,7 +43,7 @@ class GapDurabilityTest extends SyncScenario {
         site.advanceSeconds(3);
         copyAfterALoss();
 
-        KnownBug.expectFailure("commit-without-syncs", "gaps", this::assertCommitHasTheLoss);
+        assertCommitHasTheLoss();
     }
 
     @ParameterizedTest

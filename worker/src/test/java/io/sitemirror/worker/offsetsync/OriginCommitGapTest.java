@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.client.OriginPosition;
-import io.sitemirror.testing.KnownBug;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.offsetsync.LocalPosition.Kind;
 import io.sitemirror.worker.position.ingest.RaisedStartGaps;
@@ -183,10 +182,25 @@ class OriginCommitGapTest extends SyncScenario {
 
         long offset = translateCommit(COPY, commit).offset();
 
-        KnownBug.expectFailure(
-                "evicted-segments-are-skipped",
-                "but was: 0L",
-                () -> assertThat(offset).isEqualTo(5));
+        assertThat(offset).isEqualTo(5);
+        ConvertedCommit next = convertCommitAfter(ORIGIN, 3, 0, commit);
+        LocalPosition translation = site.translate(
+                translator -> translator.toLocal(COPY, next.position(), next.gaps(), OffsetTranslator.NOTHING_REACHED));
+        assertThat(translation).isEqualTo(new LocalPosition(5, Kind.BEFORE_GAP));
+    }
+
+    @Test
+    void positionInAnEvictedSegmentPassesNoLostTail() {
+        recorder.recordStart(createPosition(104));
+        for (long offset = 104; offset < 115; offset++) {
+            site.copyRecord(recorder, new OriginHeader(origin.getTopicId(), 1, offset));
+        }
+        ConvertedCommit commit = new ConvertedCommit(new OriginPosition(origin.getTopicId(), 1, 112), true, null);
+        for (int count = 0; count < 16; count++) {
+            copyNewIncarnation(recreateOrigin());
+        }
+
+        assertThat(translateCommit(COPY, commit).offset()).isLessThanOrEqualTo(5);
     }
 
     @Test

@@ -30,6 +30,9 @@ final class CopyingSite extends AbstractSite {
     /** The local origin topics that a producer writes. */
     final Set<String> producedTopics = new TreeSet<>();
 
+    /** The configs of the origin topics to which a partition is added. */
+    Map<String, String> topicConfigs = Map.of();
+
     /** Whether no records arrive, as in a backlog. Checkpoints still do. */
     boolean feedStalled;
 
@@ -117,7 +120,7 @@ final class CopyingSite extends AbstractSite {
         OriginTopic previous = originTopics.get(topic);
         int partitionCount = previous == null ? 1 : previous.partitionCount() + 1;
         Uuid topicId = createPartitions(name, topic, partitionCount);
-        originTopics.put(topic, new OriginTopic(name, topic, topicId, partitionCount, Map.of()));
+        originTopics.put(topic, new OriginTopic(name, topic, topicId, partitionCount, topicConfigs));
         producedTopics.add(topic);
     }
 

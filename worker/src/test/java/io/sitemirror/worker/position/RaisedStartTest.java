@@ -6,8 +6,10 @@ import io.sitemirror.client.OriginPartition;
 import io.sitemirror.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.config.TopicConfig;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -110,6 +112,32 @@ class RaisedStartTest {
         assertThat(fetchIndex(otherSite))
                 .as("position after the same deletion there")
                 .isEqualTo(50);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "harbor, north, 20000, 40, 20",
+        "north, harbor, 20000, 40, 20",
+        "north, harbor, 20000, 31, 20",
+        "harbor, north, 20000, 30, 20",
+        "harbor, north, 604800000, 40, 40",
+        "north, harbor, 604800000, 40, 40"
+    })
+    void memberThatCommitsAtOnceHasAGapIfTheDeletedRecordsHadExpired(
+            String site, String otherSite, String retentionMs, int index, int expectedIndex) {
+        mesh.getSite("north").topicConfigs = Map.of(TopicConfig.RETENTION_MS_CONFIG, retentionMs);
+        addSecondPartition();
+        joinGroup(site);
+        for (int earlierIndex = 10; earlierIndex <= 20; earlierIndex += 5) {
+            commitAndWait(site, earlierIndex);
+            assertThat(fetchIndex(otherSite)).as("position without a deletion").isEqualTo(earlierIndex);
+        }
+        deleteRecordsWithoutWait(site, 30);
+        mesh.advanceSeconds(1);
+
+        commitAndWait(site, index);
+
+        assertThat(fetchIndex(otherSite)).isEqualTo(expectedIndex);
     }
 
     @Test

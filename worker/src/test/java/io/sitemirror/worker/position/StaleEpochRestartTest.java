@@ -3,8 +3,8 @@ package io.sitemirror.worker.position;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginPartition;
-import io.sitemirror.testing.KnownBug;
 import io.sitemirror.worker.kafka.group.GroupRecord;
+import java.time.Duration;
 import java.util.Optional;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.junit.jupiter.api.Test;
@@ -66,7 +66,39 @@ class StaleEpochRestartTest {
         site.findLog(PARTITION).log.electLeader();
         mesh.advanceSeconds(2);
 
-        KnownBug.expectFailure("stale-epoch-after-restart", "but was", () -> commitAndAssertTranslation(site));
+        commitAndAssertTranslation(site);
+    }
+
+    /** The tail is written after the last sample, and its replacement has timestamps before the commit. */
+    @Test
+    void commitInATailThatIsLostInAnOutageKeepsItsEpoch() {
+        CopyingSite site = mesh.getSite("north");
+        site.addPartition(PARTITION.topic());
+        mesh.advanceSeconds(16);
+        commitAndAssertTranslation(site);
+        mesh.sites.forEach(each -> each.feedStalled = true);
+        NumberedLog log = site.findLog(PARTITION);
+        long sharedEndOffset = log.log.getEndOffset();
+        int sharedEndIndex = log.getEndIndex();
+        log.produceRecords(mesh.random);
+        site.coordinator.commitOffset(
+                GROUP, log.partition, new OffsetAndMetadata(log.toOffset(log.getEndIndex()), Optional.of(0), ""));
+        mesh.advanceSeconds(1);
+
+        site.cluster
+                .getBrokers()
+                .failBroker(site.cluster.getBrokers().getLeaderId(log.partition), Duration.ofSeconds(16));
+        mesh.advanceSeconds(15);
+        log.log.electLeader();
+        log.restoreBackup(sharedEndOffset);
+        mesh.sites.forEach(each -> each.feedStalled = false);
+        mesh.advanceSeconds(20);
+
+        CopyingSite harbor = mesh.getSite("harbor");
+        NumberedLog copy = harbor.findLog(PARTITION);
+        assertThat(copy.toIndex(
+                        harbor.coordinator.fetchOffset(GROUP, copy.partition).offset()))
+                .isEqualTo(sharedEndIndex);
     }
 
     private void commitAndAssertTranslation(CopyingSite site) {

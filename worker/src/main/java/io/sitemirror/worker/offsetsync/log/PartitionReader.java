@@ -17,6 +17,7 @@ import io.sitemirror.worker.status.ProblemRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
@@ -136,6 +137,15 @@ public final class PartitionReader {
     public void scanHeaders(
             long startOffset, long endOffset, int maxLeaderEpoch, CopiedBatchFilter filter, HeaderListener listener) {
         new HeaderScan(endOffset, maxLeaderEpoch, filter, listener).openCursor(startOffset);
+    }
+
+    /** Lets {@code query} start a search of this partition, whose result goes to {@code onResult}. */
+    public <T> void startSearch(BiConsumer<RecordSearch, Consumer<T>> query, Consumer<T> onResult) {
+        startLookup(onResult, callback -> {
+            RecordSearch search = new RecordSearch(scheduler, reader, partition);
+            query.accept(search, callback);
+            return search;
+        });
     }
 
     /** Cancels all pending operations. New ones may be started afterwards. */

@@ -142,7 +142,7 @@ public final class BatchingSyncRecorder implements SyncRecorder {
 
     /**
      * Opens one copy. If its syncs are unavailable and the log alone proves the resume position, it opens a provisional
-     * recorder, which stores nothing until the stored map has been merged into it.
+     * recorder, which stores only its losses until the stored map has been merged into it.
      */
     private final class Takeover implements Cancellable {
         private final TopicIdPartition partition;
@@ -481,6 +481,8 @@ public final class BatchingSyncRecorder implements SyncRecorder {
             }
             if (!provisional) {
                 store.writeSnapshot(shard, copy, map);
+            } else if (!map.losses().isEmpty()) {
+                store.writeProvisionalLosses(copy, map);
             }
             return map;
         }

@@ -4,6 +4,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.sitemirror.worker.coordination.SiteAssignment;
 import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
+import io.sitemirror.worker.offsetsync.OriginGap;
 import io.sitemirror.worker.offsetsync.map.CopyId;
 import io.sitemirror.worker.offsetsync.map.OffsetMap;
 import io.sitemirror.worker.offsetsync.map.SyncProgress;
@@ -183,6 +184,16 @@ public final class SyncStore {
         });
     }
 
+    /** Stores the losses of a map that must not replace the stored one, because it lacks that one's content. */
+    void writeProvisionalLosses(CopyId copy, OffsetMap map) {
+        scheduler.execute(() -> gapSnapshots.writeProvisionalSnapshot(copy, map));
+    }
+
+    /** Returns the gaps that sinks have met while the syncs of {@code copy} were unavailable. */
+    public List<OriginGap> getProvisionalGaps(CopyId copy) {
+        return gapSnapshots.getProvisionalGaps(copy);
+    }
+
     /** Makes every worker discard the syncs of {@code copy}, whatever their version. */
     void deleteSyncs(int shard, CopyId copy) {
         scheduler.execute(() -> {
@@ -276,6 +287,9 @@ public final class SyncStore {
             if (value != null) {
                 index.applySnapshot(copy, SyncCodec.decodeSnapshot(value));
             }
+        } else if (partition.equals(SyncTopic.GAPS) && key.remaining() == SyncCodec.BLOCK_KEY_SIZE) {
+            gapSnapshots.applyProvisionalRecord(
+                    copy, SyncCodec.decodeSlot(key), value == null ? null : SyncCodec.decodeSnapshot(value));
         } else if (partition.equals(SyncTopic.GAPS)) {
             gapSnapshots.applyRecord(copy, value == null ? null : SyncCodec.decodeSnapshot(value));
         } else if (key.remaining() != SyncCodec.BLOCK_KEY_SIZE) {

@@ -50,6 +50,11 @@ final class SyncWriter {
         append(SyncCodec.encodeKey(copy), SyncCodec.encodeSnapshot(map), () -> scheduleRewrite(copy, map));
     }
 
+    /** A failed write is not repeated, because the merged map will have the same gaps. */
+    void writeProvisionalSnapshot(CopyId copy, int slot, OffsetMap map) {
+        append(SyncCodec.encodeBlockKey(copy, slot), SyncCodec.encodeSnapshot(map), () -> {});
+    }
+
     void writeBlock(CopyId copy, int slot, RangeBlock block) {
         append(SyncCodec.encodeBlockKey(copy, slot), SyncCodec.encodeBlock(block), () -> {});
     }

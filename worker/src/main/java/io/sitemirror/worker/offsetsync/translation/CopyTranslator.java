@@ -18,7 +18,9 @@ import io.sitemirror.worker.offsetsync.map.CopyId;
 import io.sitemirror.worker.offsetsync.map.OffsetMap;
 import io.sitemirror.worker.offsetsync.map.Segment;
 import io.sitemirror.worker.offsetsync.map.SyncVersion;
+import io.sitemirror.worker.offsetsync.search.AdoptedPositionSearch;
 import io.sitemirror.worker.offsetsync.search.CopySearch;
+import io.sitemirror.worker.offsetsync.search.EvictedSegmentSearch;
 import io.sitemirror.worker.offsetsync.search.GapSearch;
 import io.sitemirror.worker.offsetsync.search.HeaderCache;
 import io.sitemirror.worker.offsetsync.search.HeaderSearch;
@@ -42,8 +44,10 @@ final class CopyTranslator extends PartitionTranslator implements TailProbe.List
     /** Longer than the delay of progress records, which usually makes the lookup unnecessary. */
     private static final Duration END_LOOKUP_DELAY = Duration.ofSeconds(2);
 
+    private final @Nullable AdoptedPositionSearch adoptedRecords;
     private final CopyEndValidation endValidation = new CopyEndValidation();
     private final HeaderSearch headers;
+    private final EvictedSegmentSearch evictedSegments;
     private final @Nullable AdoptedPrefix prefix;
     private final SyncStore store;
     private final CopyId copy;
@@ -80,10 +84,12 @@ final class CopyTranslator extends PartitionTranslator implements TailProbe.List
             OffsetTranslator.ChangeListener changeListener) {
         super(reader, leaderEpochs, epochMonitor, END_LOOKUP_DELAY, changeListener);
         this.headers = new HeaderSearch(reader, log, headerBudget, this::onLookupComplete);
+        this.evictedSegments = new EvictedSegmentSearch(reader, log, this::onLookupComplete);
         this.originTopicId = topic.origin().topicId();
         this.compacted = topic.origin().isCompacted();
         this.copy = CopyId.of(reader.getPartition());
         this.prefix = topic.adoptedPrefixes().get(copy.partition());
+        this.adoptedRecords = prefix == null ? null : new AdoptedPositionSearch(reader, prefix, this::onInvalidation);
         this.store = store;
         this.storedMap = store.getIndex().getMap(copy);
         this.unmappedTail = new UnmappedTail(reader, this::onLookupComplete);
@@ -223,6 +229,10 @@ final class CopyTranslator extends PartitionTranslator implements TailProbe.List
     @Override
     void discardDerivedState() {
         headers.clear();
+        evictedSegments.discardResults();
+        if (adoptedRecords != null) {
+            adoptedRecords.discardLookups();
+        }
         checkedGroupOffset = 0;
         endLookupPending = false;
         epochCheck.discardLookups();
@@ -251,7 +261,12 @@ final class CopyTranslator extends PartitionTranslator implements TailProbe.List
             readEndOffset = Math.min(offset, epochEnd.offset());
         }
         if (prefix != null && readEndOffset < prefix.copyEndOffset()) {
-            return new ConvertedCommit(prefix.getOriginStart(), false, List.of());
+            AdoptedPositionSearch adopted = getAdoptedSearch();
+            long originOffset = adopted == null ? 0 : adopted.findOriginOffset(readEndOffset);
+            return new ConvertedCommit(
+                    new OriginPosition(prefix.originEnd().topicId(), OriginPosition.UNKNOWN_EPOCH, originOffset),
+                    false,
+                    List.of());
         }
         long mappedEndOffset = currentSearch.map().progress().copyEndOffset();
         long clampedOffset = log.clampToEnd(readEndOffset);
@@ -278,7 +293,9 @@ final class CopyTranslator extends PartitionTranslator implements TailProbe.List
                 ? commit
                 : commit.addPassedLosses(
                         GapInheritance.findLosses(commit.position().topicId(), previous.get()));
-        result = addInitialGap(result, map, previous);
+        List<OriginGap> provisionalGaps = store.getProvisionalGaps(copy);
+        result = addInitialGap(
+                provisionalGaps.isEmpty() ? result : result.addPassedLosses(provisionalGaps), map, previous);
         if (result.position().topicId().equals(originTopicId)) {
             result = GapInheritance.addUncopiedTopics(result, map, previous.get());
         }
@@ -365,7 +382,7 @@ final class CopyTranslator extends PartitionTranslator implements TailProbe.List
             return null;
         }
         if (needsAdoptedRecords(position, result)) {
-            return log.createPosition(0, LocalPosition.Kind.DIVERGED);
+            return log.createPosition(findAdoptedOffset(position, gaps), LocalPosition.Kind.DIVERGED);
         }
         if (result.kind() == LocalPosition.Kind.CLAMPED && mayLackRecordsBefore(currentSearch.map(), groupOffset)) {
             tailProbe.startPolling();
@@ -380,9 +397,18 @@ final class CopyTranslator extends PartitionTranslator implements TailProbe.List
         if (result.isBeyondCopy()) {
             tailProbe.startPolling();
         }
-        if (passesEvictedGap(currentSearch, gaps, groupOffset)) {
-            return log.createPosition(
-                    Math.min(result.offset(), Math.max(0, groupOffset)), LocalPosition.Kind.BEFORE_GAP);
+        OffsetMap map = currentSearch.map();
+        boolean passesEvictedGap = passesEvictedGap(currentSearch, gaps, groupOffset);
+        if (passesEvictedGap || isInEvictedSegment(map, position, result)) {
+            long readEndOffset = prefix == null ? evictedSegments.findReadEndOffset(map, position, gaps) : 0;
+            if (readEndOffset == LocalLog.PENDING) {
+                return null;
+            }
+            return isInEvictedSegment(map, position, result)
+                    ? log.createPosition(readEndOffset, LocalPosition.Kind.DIVERGED)
+                    : log.createPosition(
+                            Math.min(result.offset(), Math.max(readEndOffset, groupOffset)),
+                            LocalPosition.Kind.BEFORE_GAP);
         }
         if (groupOffset != -1 && OriginGap.findDivergence(position, gaps) == null) {
             result = GapSearch.limitAmbiguousTranslation(currentSearch, result, position, Math.max(0, groupOffset));
@@ -436,6 +462,13 @@ final class CopyTranslator extends PartitionTranslator implements TailProbe.List
                                         .equals(gap.start().topicId())));
     }
 
+    private static boolean isInEvictedSegment(OffsetMap map, OriginPosition position, LocalPosition result) {
+        return map.hasEvictedSegments()
+                && result.kind() == LocalPosition.Kind.DIVERGED
+                && map.segments().stream()
+                        .noneMatch(segment -> segment.start().topicId().equals(position.topicId()));
+    }
+
     private static boolean endsWithEmptySegment(OffsetMap map) {
         return map.findSegmentIndex(map.getRecordsEndOffset() - 1)
                 < map.segments().size() - 1;
@@ -449,6 +482,31 @@ final class CopyTranslator extends PartitionTranslator implements TailProbe.List
         Uuid lastTopicId = map.getSegmentEnd(map.segments().size() - 1).topicId();
         return gaps != null
                 && gaps.stream().anyMatch(gap -> gap.start().topicId().equals(lastTopicId));
+    }
+
+    /** Returns null if compaction, a recreation or a divergence may have replaced an adopted record with a later one that is equal. */
+    @Nullable
+    AdoptedPositionSearch getAdoptedSearch() {
+        return prefix == null
+                        || compacted
+                        || !prefix.originEnd().topicId().equals(originTopicId)
+                        || storedMap.segments().stream()
+                                .skip(1)
+                                .map(Segment::start)
+                                .anyMatch(prefix::containsPosition)
+                ? null
+                : adoptedRecords;
+    }
+
+    /** After a gap, unread records may precede the position. */
+    private long findAdoptedOffset(OriginPosition position, @Nullable List<OriginGap> gaps) {
+        AdoptedPositionSearch adopted = getAdoptedSearch();
+        return adopted == null
+                        || prefix == null
+                        || !prefix.containsPosition(position)
+                        || (gaps != null && !gaps.isEmpty())
+                ? 0
+                : adopted.findOffset(position);
     }
 
     /** The map does not cover an adopted prefix, in which a point of divergence may lie too. */

@@ -13,8 +13,10 @@ import io.sitemirror.worker.offsetsync.log.EpochMonitor;
 import io.sitemirror.worker.offsetsync.log.LocalLog;
 import io.sitemirror.worker.offsetsync.log.PartitionReader;
 import io.sitemirror.worker.offsetsync.map.CopyId;
+import io.sitemirror.worker.offsetsync.search.AdoptedPositionSearch;
 import io.sitemirror.worker.offsetsync.search.HeaderCache;
 import io.sitemirror.worker.offsetsync.store.SyncStore;
+import io.sitemirror.worker.proto.AdoptedRecord;
 import io.sitemirror.worker.proto.CopyEnd;
 import io.sitemirror.worker.proto.EndedEpoch;
 import io.sitemirror.worker.runtime.ObservableValue;
@@ -57,6 +59,7 @@ public final class SiteTranslator implements OffsetTranslator {
     private final Map<TopicPartition, PartitionTranslator> translators = PartitionMaps.createMap();
     private final Map<CopyId, CopyTranslator> copyTranslators = new HashMap<>();
     private final UnvalidatedCopies unvalidatedCopies = new UnvalidatedCopies();
+    private final AdoptedCopies adoptedCopies = new AdoptedCopies();
     /** Partitions whose queries wait for the catalog or a metadata update. */
     private final Set<TopicPartition> deferredPartitions = PartitionMaps.createSet();
 
@@ -163,6 +166,11 @@ public final class SiteTranslator implements OffsetTranslator {
                 && translator instanceof CopyTranslator copy) {
             unvalidatedCopies.addCopy(partition, copy);
         }
+        if (result != null
+                && result.kind() == LocalPosition.Kind.DIVERGED
+                && translator instanceof CopyTranslator copy) {
+            adoptedCopies.addCopy(partition, copy.getAdoptedSearch());
+        }
         return result;
     }
 
@@ -182,6 +190,25 @@ public final class SiteTranslator implements OffsetTranslator {
     }
 
     @Override
+    public Map<String, List<AdoptedRecord>> listAdoptedPositions(Predicate<String> siteFilter, int maxCountPerSite) {
+        return adoptedCopies.listPositions(catalog.get(), siteFilter, maxCountPerSite);
+    }
+
+    @Override
+    public void locateAdoptedRecords(String originSite, List<AdoptedRecord> records) {
+        adoptedCopies.locateRecords(originSite, records);
+    }
+
+    @Override
+    public void locateAdoptedCommit(TopicPartition partition, long offset) {
+        AdoptedPositionSearch search =
+                getTranslator(partition) instanceof CopyTranslator copy ? copy.getAdoptedSearch() : null;
+        if (search != null) {
+            search.locateCommit(offset, () -> adoptedCopies.addCopy(partition, search));
+        }
+    }
+
+    @Override
     public long findContinuedRecord(TopicPartition partition, CopyEnd end) {
         return getTranslator(partition) instanceof CopyTranslator translator ? translator.findContinuedRecord(end) : -1;
     }
@@ -191,6 +218,12 @@ public final class SiteTranslator implements OffsetTranslator {
         return getTranslator(partition) instanceof OriginTranslator translator
                 ? translator.markReusedEpoch(commit)
                 : commit;
+    }
+
+    @Override
+    public boolean hasEndedWithoutOutage(TopicPartition partition, int leaderEpoch) {
+        PartitionTranslator translator = getTranslator(partition);
+        return translator != null && epochMonitor.hasEndedWithoutOutage(translator.getPartition(), leaderEpoch);
     }
 
     @Override
@@ -243,6 +276,12 @@ public final class SiteTranslator implements OffsetTranslator {
     public long watchLogStart(TopicPartition partition, long offset) {
         PartitionTranslator translator = getTranslator(partition);
         return translator == null ? LocalLog.PENDING : translator.log.watchStartOffset(offset);
+    }
+
+    @Override
+    public boolean isExpiring(TopicPartition partition, OriginPosition position, long retentionMs) {
+        PartitionTranslator translator = getTranslator(partition);
+        return translator != null && translator.isExpiring(position, retentionMs, scheduler.getCurrentTimeMillis());
     }
 
     @Override
@@ -317,6 +356,7 @@ public final class SiteTranslator implements OffsetTranslator {
                 translators.remove(partition.topicPartition());
                 copyTranslators.remove(CopyId.of(partition));
                 unvalidatedCopies.removeCopy(partition.topicPartition());
+                adoptedCopies.removeCopy(partition.topicPartition());
                 scheduleNotification(partition.topicPartition(), true);
             } else if (remoteTopic != null && translator instanceof CopyTranslator copyTranslator) {
                 copyTranslator.setOrigin(remoteTopic.origin());

@@ -1,5 +1,6 @@
 package io.sitemirror.worker.position.exchange;
 
+import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.offsetsync.ConvertedCommit;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.offsetsync.OriginGap;
@@ -52,7 +53,11 @@ public final class CheckpointUpdater {
         positions.forEach(position -> position.watchLogStart(offsets, clock));
         if (state.getScope().isOrigin(partition)) {
             positions.forEach(this::adoptCheckpointOfRemovedSite);
-            return true;
+            boolean finished = true;
+            for (PositionState position : positions) {
+                finished &= tryCorrectStaleEpoch(position);
+            }
+            return finished;
         }
         if (positions.stream().noneMatch(position -> findConvertedCheckpoint(position) != null)) {
             return true;
@@ -61,7 +66,35 @@ public final class CheckpointUpdater {
         if (gaps != null && !gaps.isEmpty()) {
             positions.forEach(position -> completeGaps(position, gaps));
         }
-        return gaps != null;
+        boolean finished = gaps != null;
+        for (PositionState position : positions) {
+            finished &= tryAdvanceAdoptedCommit(position);
+        }
+        return finished;
+    }
+
+    /** Converts a commit among adopted records again, because the origin may have located it. Returns false during a lookup. */
+    private boolean tryAdvanceAdoptedCommit(PositionState position) {
+        Checkpoint own = position.hasOwnCommit()
+                        && state.getScope().isAmongAdoptedRecords(position.partition, position.getCommittedOffset())
+                ? findConvertedCheckpoint(position)
+                : null;
+        if (own == null
+                || own.version().kind() != CheckpointVersion.Kind.COMMIT
+                || own.version().details().foreign()) {
+            return true;
+        }
+        OriginPosition located =
+                offsets.toOrigin(position.partition, position.getCommittedOffset(), OriginPosition.UNKNOWN_EPOCH);
+        if (located == null) {
+            return false;
+        }
+        offsets.locateAdoptedCommit(position.partition, position.getCommittedOffset());
+        if (located.topicId().equals(own.position().topicId())
+                && located.offset() > own.position().offset()) {
+            state.setLocalCheckpoint(position, own.withOffset(located.offset()));
+        }
+        return true;
     }
 
     /** Returns this site's checkpoint, unless the conversion of a later commit will replace it. */
@@ -69,6 +102,37 @@ public final class CheckpointUpdater {
         return position.getUnconvertedCommit() == null
                 ? position.findCheckpoint(state.getScope().site())
                 : null;
+    }
+
+    /**
+     * Judges a commit again that was converted before the metadata showed the end of its leader epoch. Its client may keep
+     * committing that epoch. Returns false during a lookup.
+     */
+    private boolean tryCorrectStaleEpoch(PositionState position) {
+        Checkpoint own = position.hasOwnCommit() ? findConvertedCheckpoint(position) : null;
+        if (own == null
+                || own.version().kind() != CheckpointVersion.Kind.COMMIT
+                || !own.version().details().exact()
+                || own.position().offset() != position.getCommittedOffset()
+                || !own.position().topicId().equals(state.getScope().findLocalTopicId(position.partition))
+                || !offsets.hasEndedWithoutOutage(
+                        position.partition, own.position().leaderEpoch())) {
+            return true;
+        }
+        ConvertedCommit commit = offsets.convertCommit(
+                position.partition,
+                own.position().offset(),
+                own.position().leaderEpoch(),
+                position.getHistory().getTimestampMs(),
+                OriginPosition.UNKNOWN_EPOCH,
+                () -> List.of(own.toConvertedCommit()));
+        if (commit != null && commit.staleEpoch() >= 0) {
+            CommitDetails details = own.version().details();
+            details = details.withConversion(own.toConvertedCommit().withStaleEpoch(commit.staleEpoch()));
+            state.setLocalCheckpoint(
+                    position, new Checkpoint(own.version().withDetails(details), commit.position(), own.metadata()));
+        }
+        return commit != null;
     }
 
     private void completeGaps(PositionState position, List<OriginGap> copyGaps) {

@@ -9,6 +9,7 @@ import io.sitemirror.worker.position.model.CheckpointVersion;
 import io.sitemirror.worker.position.model.MergeResult;
 import io.sitemirror.worker.position.state.CommitApplier;
 import io.sitemirror.worker.position.state.GroupState;
+import io.sitemirror.worker.position.state.MirrorScope;
 import io.sitemirror.worker.position.state.PositionState;
 import io.sitemirror.worker.position.state.ShardState;
 import io.sitemirror.worker.runtime.Scheduler;
@@ -120,6 +121,11 @@ public final class CommitConverter {
         }
         state.applyConversion(position, commit, converted);
         position.watchLogStart(offsets, clock);
+        if (!converted.exact()
+                && !commit.version().details().foreign()
+                && state.getScope().isAmongAdoptedRecords(position.partition, commit.offset())) {
+            offsets.locateAdoptedCommit(position.partition, commit.offset());
+        }
         return true;
     }
 
@@ -156,7 +162,12 @@ public final class CommitConverter {
                 () -> listPreviousCheckpoints(position).stream()
                         .map(Checkpoint::toConvertedCommit)
                         .toList());
-        boolean overtaken = position.passesUnreadDeletion(offset, sinceNanos);
+        // An application may delete what it has read before it commits. Retention does not wait for the consumer.
+        boolean expiring = own != null
+                && own.version().kind() == CheckpointVersion.Kind.COMMIT
+                && offsets.isExpiring(
+                        partition, own.position(), getTopic(partition).retentionMs());
+        boolean overtaken = expiring || position.passesUnreadDeletion(offset, sinceNanos);
         if (converted == null
                 || (!overtaken
                         && position.getCheckpoints().stream()
@@ -181,7 +192,7 @@ public final class CommitConverter {
                         && !position.isSeedRemoteOnly());
         RaisedStartGaps gaps = new RaisedStartGaps(offsets, partition, previous);
         List<OriginPosition> starts = gaps.findStarts(converted, hasRunHere && !overtaken ? own : null);
-        return addRaisedStartGaps(position, gaps, converted, offset, starts);
+        return addRaisedStartGaps(position, gaps, converted, offset, starts, expiring);
     }
 
     /** Looks up the log start if the known one shows no gap after {@code starts}, because it can be 5 s old. */
@@ -190,7 +201,8 @@ public final class CommitConverter {
             RaisedStartGaps gaps,
             ConvertedCommit commit,
             long offset,
-            List<OriginPosition> starts) {
+            List<OriginPosition> starts,
+            boolean expiring) {
         ConvertedCommit result = gaps.addGaps(commit, offset, starts);
         if (result == null || starts.isEmpty()) {
             return result;
@@ -216,7 +228,9 @@ public final class CommitConverter {
             return null;
         }
         // An application such as Kafka Streams deletes the records below each commit directly after it.
-        return logStartOffset < lookup.committedOffset() ? result : inherited;
+        return logStartOffset < lookup.committedOffset() || (expiring && logStartOffset == lookup.committedOffset())
+                ? result
+                : inherited;
     }
 
     /** Such a reset passes the unread records on purpose. */
@@ -279,7 +293,10 @@ public final class CommitConverter {
     }
 
     private Uuid getOriginId(TopicPartition partition) {
-        return Objects.requireNonNull(state.getScope().topics().get(partition.topic()))
-                .originId();
+        return getTopic(partition).originId();
+    }
+
+    private MirrorScope.Topic getTopic(TopicPartition partition) {
+        return Objects.requireNonNull(state.getScope().topics().get(partition.topic()));
     }
 }

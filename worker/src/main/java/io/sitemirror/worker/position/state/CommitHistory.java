@@ -44,6 +44,10 @@ public final class CommitHistory {
         return offset;
     }
 
+    public long getTimestampMs() {
+        return timestampMs;
+    }
+
     public long getTimeMs() {
         return timeMs;
     }

@@ -6,6 +6,7 @@ import io.sitemirror.worker.config.GroupsConfig;
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.position.query.StreamsDetector;
 import io.sitemirror.worker.topic.AdoptedPrefix;
+import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
 import io.sitemirror.worker.topic.TopicNames;
 import java.util.HashMap;
@@ -15,8 +16,10 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.commons.lang3.math.NumberUtils;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.TopicConfig;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,7 +46,8 @@ public record MirrorScope(
             Uuid localId,
             int partitionCount,
             Set<String> targets,
-            Map<Integer, AdoptedPrefix> adoptedPrefixes) {}
+            Map<Integer, AdoptedPrefix> adoptedPrefixes,
+            long retentionMs) {}
 
     public static MirrorScope of(String site, MirrorConfig config, TopicCatalog catalog) {
         Map<String, Topic> topics = new HashMap<>();
@@ -57,7 +61,8 @@ public record MirrorScope(
                                 topic.topicId(),
                                 topic.partitionCount(),
                                 findTargets(config, site, name),
-                                Map.of())));
+                                Map.of(),
+                                topic.getRetentionMs())));
         catalog.remoteTopics()
                 .forEach((name, topic) -> topics.put(
                         name,
@@ -73,7 +78,8 @@ public record MirrorScope(
                                                 topic.origin().site(),
                                                 topic.origin().name())
                                         : Set.of(),
-                                topic.adoptedPrefixes())));
+                                topic.adoptedPrefixes(),
+                                getCopyRetentionMs(config, site, topic.origin()))));
         Set<String> unadoptedCopies = catalog.excludedTopics().keySet().stream()
                 .filter(name -> config.migration().adoptTopics()
                         && config.getOtherSites(site).stream().anyMatch(origin -> name.startsWith(origin + ".")))
@@ -87,6 +93,13 @@ public record MirrorScope(
                 catalog.excludedTopics().keySet(),
                 new StreamsDetector(catalog),
                 config);
+    }
+
+    private static long getCopyRetentionMs(MirrorConfig config, String site, OriginTopic origin) {
+        String override =
+                config.topics().getOverrides(site, origin.name()).getOrDefault(TopicConfig.RETENTION_MS_CONFIG, "");
+        long retentionMs = NumberUtils.toLong(override.strip(), origin.getRetentionMs());
+        return retentionMs < 0 ? Long.MAX_VALUE : retentionMs;
     }
 
     /** Returns the local names of the topics that were added, changed or removed since {@code previous}. */
@@ -103,6 +116,12 @@ public record MirrorScope(
     public boolean includesPartition(TopicPartition partition) {
         Topic topic = topics.get(partition.topic());
         return topic != null && partition.partition() < topic.partitionCount();
+    }
+
+    /** Returns whether {@code offset} is between two of a copy's adopted records. */
+    public boolean isAmongAdoptedRecords(TopicPartition partition, long offset) {
+        AdoptedPrefix prefix = findAdoptedPrefix(partition);
+        return prefix != null && offset > 0 && offset < prefix.copyEndOffset();
     }
 
     public boolean isOrigin(TopicPartition partition) {
@@ -203,8 +222,7 @@ public record MirrorScope(
         return configuredSites.stream().anyMatch(origin -> !origin.equals(site) && topic.startsWith(origin + "."));
     }
 
-    @Nullable
-    Uuid findLocalTopicId(TopicPartition partition) {
+    public @Nullable Uuid findLocalTopicId(TopicPartition partition) {
         Topic topic = topics.get(partition.topic());
         return topic == null ? null : topic.localId();
     }
