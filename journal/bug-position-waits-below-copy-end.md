@@ -27,7 +27,7 @@ Found by reading; `CopyEndQueryTest.lookupOfTheCopyEndHidesNoLaterElection` fail
 
 ## Cost and limits
 
-Three batched lookups at the origin per waiting copy and worker. The position still waits while each site with that epoch is unreachable or runs `a6ff76c`, and if the copy's last record has no timestamp.
+Four batched lookups at the origin per waiting copy and worker, and [often a fetch](bug-copy-end-with-old-timestamps.md). The position still waits while each site with that epoch is unreachable or runs `a6ff76c`, and if the copy's last record has no timestamp.
 A restored origin whose new records are backdated is taken for intact until the sink has compared its last record.
 
 ## Wrong guess

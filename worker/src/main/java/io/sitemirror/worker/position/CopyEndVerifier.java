@@ -21,6 +21,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicIdPartition;
@@ -29,9 +30,6 @@ import org.apache.kafka.common.TopicIdPartition;
 final class CopyEndVerifier {
     /** A partition without a leader must not delay the verdicts of the others. */
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
-
-    /** Producers interleave their timestamps by less than this, and a restore takes longer. */
-    private static final long TIMESTAMP_TOLERANCE_MS = 1_000;
 
     private final CompletableFuture<List<CopyEnd>> result = new CompletableFuture<>();
     private final List<CopyEnd> verdicts = new ArrayList<>();
@@ -62,7 +60,7 @@ final class CopyEndVerifier {
         }
         CopyEndVerifier verifier = new CopyEndVerifier(scheduler, logs, ends.size());
         verifier.operations.add(scheduler.schedule(TIMEOUT, verifier::completeResult));
-        ends.forEach(end -> verifier.operations.add(verifier.new LastRecordComparison(end).cursor));
+        ends.forEach(end -> verifier.operations.add(verifier.new LastRecordComparison(end, false).cursor));
         return verifier.result;
     }
 
@@ -88,20 +86,26 @@ final class CopyEndVerifier {
         });
     }
 
-    /** A restored origin reuses leader epochs and offsets, for records that are later than the copied ones. */
+    /** A restored origin reuses leader epochs and offsets. No fetch is needed if the lookups show the exact timestamp at the record's offset. */
     private void checkTimestamps(CopyEnd end) {
+        findFirstOffset(end, end.getLastRecordTimestamp() + 1, laterOffset -> {
+            if (laterOffset >= 0 && laterOffset <= end.getLastRecordOffset()) {
+                operations.add(new LastRecordComparison(end, false).cursor);
+                return;
+            }
+            findFirstOffset(end, end.getLastRecordTimestamp(), offset -> {
+                if (offset == end.getLastRecordOffset()) {
+                    addVerdict(end, true);
+                } else {
+                    operations.add(new LastRecordComparison(end, true).cursor);
+                }
+            });
+        });
+    }
+
+    private void findFirstOffset(CopyEnd end, long timestampMs, LongConsumer onResult) {
         operations.add(logs.listOffsetByTopicId(
-                getPartition(end),
-                end.getLastRecordTimestamp() + TIMESTAMP_TOLERANCE_MS,
-                IsolationLevel.READ_UNCOMMITTED,
-                offset -> {
-                    if (offset < 0 || offset > end.getLastRecordOffset()) {
-                        addVerdict(end, true);
-                    } else {
-                        operations.add(new LastRecordComparison(end).cursor);
-                    }
-                },
-                retriedError -> {}));
+                getPartition(end), timestampMs, IsolationLevel.READ_UNCOMMITTED, onResult::accept, retriedError -> {}));
     }
 
     private void findEpochEnd(CopyEnd end, int leaderEpoch, Consumer<LogPosition> onResult) {
@@ -123,12 +127,14 @@ final class CopyEndVerifier {
         result.complete(List.copyOf(verdicts));
     }
 
-    /** A later timestamp may be that of a marker or of another producer. The record decides, at the cost of a fetch. */
+    /** Another timestamp may be that of a marker or of another producer. The record decides, at the cost of a fetch. */
     private final class LastRecordComparison implements LogListener {
         private final CopyEnd end;
+        private final boolean retainedIfRemoved;
         private final Cancellable cursor;
 
-        LastRecordComparison(CopyEnd end) {
+        LastRecordComparison(CopyEnd end, boolean retainedIfRemoved) {
+            this.retainedIfRemoved = retainedIfRemoved;
             this.end = end;
             cursor = new GuardedLogReader(logs, new FaultBoundary(scheduler, this::onFault))
                     .openCursor(
@@ -141,12 +147,14 @@ final class CopyEndVerifier {
         @Override
         public void onChunk(LogChunk chunk) {
             finishComparison(
-                    !chunk.batches().isEmpty() && hasLastRecord(chunk.batches().get(0)));
+                    chunk.batches().isEmpty()
+                            ? retainedIfRemoved
+                            : hasLastRecord(chunk.batches().get(0)));
         }
 
         @Override
         public void onRecordsDeleted(long firstLostOffset, long logStartOffset) {
-            finishComparison(false);
+            finishComparison(retainedIfRemoved);
         }
 
         @Override
@@ -162,9 +170,10 @@ final class CopyEndVerifier {
                     new OriginHeader(getPartition(end).topicId(), batch.leaderEpoch(), end.getLastRecordOffset());
             try (RecordIterator records = batch.openValidRecords()) {
                 LogRecord record = records.readNext();
-                return record != null
-                        && record.offset() == coordinates.offset()
-                        && record.timestamp() == end.getLastRecordTimestamp()
+                if (record == null || record.offset() != coordinates.offset()) {
+                    return retainedIfRemoved && !(batch.isMarker() && batch.baseOffset() == coordinates.offset());
+                }
+                return record.timestamp() == end.getLastRecordTimestamp()
                         && RecordFingerprint.of(coordinates, record).checksum() == end.getLastRecordChecksum();
             }
         }

@@ -19,6 +19,8 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.header.Header;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The copy ends in leader epoch 0 with offset 2, whose timestamp is 3,000. A position has leader epoch 1. */
 class CopyEndVerifierTest {
@@ -61,6 +63,40 @@ class CopyEndVerifierTest {
         appendRecords(9_000);
 
         assertThat(listVerdicts()).containsExactly(false);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {500, 3_001})
+    void endIsLostInARestoreThatReplacesItByARecordWithAnOldTimestamp(long timestampMs) {
+        appendRecords(1_000, 2_000, timestampMs);
+        origin.electLeader();
+        appendRecords(9_000);
+
+        assertThat(listVerdicts()).containsExactly(false);
+    }
+
+    @Test
+    void endIsRetainedAfterAnEqualTimestamp() {
+        appendRecords(1_000, 3_000, 3_000);
+        origin.electLeader();
+        appendRecords(9_000);
+
+        assertThat(listVerdicts()).containsExactly(true);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void endIsRetainedIfItsRecordWasRemoved(boolean compacted) {
+        appendRecords(1_000, 2_000, 3_000);
+        origin.electLeader();
+        appendRecords(9_000);
+        if (compacted) {
+            origin.compact(record -> record.offset() == 2);
+        } else {
+            origin.deleteRecordsBefore(3);
+        }
+
+        assertThat(listVerdicts()).containsExactly(true);
     }
 
     @Test
