@@ -41,6 +41,7 @@ class RestoreSimulationTest {
         private final Random random;
         private final String cleanupPolicy;
         private long recordCount;
+        private boolean recordsRemoved;
 
         Run(Random random) {
             this.random = random;
@@ -64,6 +65,12 @@ class RestoreSimulationTest {
                 cleanLog(origin);
                 runSink();
                 assertNothingIsSkippedSilently();
+                if (!recordsRemoved) {
+                    assertThat(timestampsByCopyOffset.values()).doesNotHaveDuplicates();
+                    assertThat(round >= restoreRound || unverifiedOffsets.isEmpty())
+                            .as("origin_unverified only after a restore")
+                            .isTrue();
+                }
                 if (round < restoreRound) {
                     assertThat(timestampsByCopyOffset.values()).doesNotHaveDuplicates();
                     assertThat(target.problems.getProblems())
@@ -91,6 +98,7 @@ class RestoreSimulationTest {
 
         private void cleanLog(SimulatedLog log) {
             if (cleanupPolicy.contains("compact") && random.nextBoolean()) {
+                recordsRemoved = true;
                 Map<ByteBuffer, Long> lastOffsets = new HashMap<>();
                 log.getRecordHistory().forEach(record -> lastOffsets.put(record.key(), record.offset()));
                 long tombstoneStartOffset = random.nextLong(log.getEndOffset() + 1);
@@ -98,6 +106,7 @@ class RestoreSimulationTest {
                         || (record.value() == null && record.offset() < tombstoneStartOffset));
             }
             if (cleanupPolicy.contains("delete") && random.nextInt(3) == 0) {
+                recordsRemoved = true;
                 log.deleteRecordsBefore(random.nextLong(log.getEndOffset() + 1));
             }
         }
@@ -113,7 +122,7 @@ class RestoreSimulationTest {
             assertThat(origin.getRecordHistory())
                     .filteredOn(record -> record.timestamp() != ABORTED_TIMESTAMP
                             && record.offset() >= origin.getStartOffset()
-                            && !unverifiedOffsets.contains(record.offset()))
+                            && !(recordsRemoved && unverifiedOffsets.contains(record.offset())))
                     .extracting(LogRecord::timestamp)
                     .isSubsetOf(timestampsByCopyOffset.values());
         }

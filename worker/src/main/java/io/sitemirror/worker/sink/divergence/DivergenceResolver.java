@@ -126,7 +126,7 @@ public final class DivergenceResolver implements Cancellable {
                 || claimed.isUnknown()
                 || other.getOffset() > claimed.coordinates().offset();
         DivergenceSearch completedSearch = Objects.requireNonNull(search);
-        boolean compacted = copy.compacted() || completedSearch.hasGapAfterCommonRecord();
+        boolean compacted = completedSearch.hasGapAfterCommonRecord();
         return (copied == null && completedSearch.hasReachedDeletedRecords())
                 || (compacted && (other.tombstone() || followsClaimedRecord));
     }

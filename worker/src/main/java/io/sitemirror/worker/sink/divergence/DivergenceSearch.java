@@ -56,6 +56,7 @@ final class DivergenceSearch implements LogListener, Cancellable {
     private long expectedRecordOffset;
 
     private boolean gapFollowsCommonRecord;
+    private boolean gapStartsLaterSegment;
     private Runnable comparingSearch = () -> {};
     private Cancellable operation = () -> {};
 
@@ -90,9 +91,9 @@ final class DivergenceSearch implements LogListener, Cancellable {
         return reachedDeletedRecords;
     }
 
-    /** Returns whether compaction may have removed records between the last common one and the next in the copy. */
+    /** Returns whether compaction may have removed records between the last common one and the next in the copy, or at the start of a later segment. */
     boolean hasGapAfterCommonRecord() {
-        return gapFollowsCommonRecord;
+        return gapFollowsCommonRecord || gapStartsLaterSegment;
     }
 
     @Override
@@ -157,6 +158,7 @@ final class DivergenceSearch implements LogListener, Cancellable {
     }
 
     private void continueSearch() {
+        gapStartsLaterSegment |= gapFollowsCommonRecord && segmentStartOffsets.contains(endOffset);
         if (startOffset < endOffset) {
             probeOffset = Math.max(endOffset - distance, startOffset + (endOffset - startOffset) / 2);
             // An earlier segment ends with lost records, so the search enters it only if this one has no common record.
