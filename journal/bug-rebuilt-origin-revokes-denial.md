@@ -9,4 +9,4 @@
 **Test.** `TopicReconciliationIT.keepsTheAclsOfARebuiltOriginUntilItHasListedAndDeletedThem` failed without the fix. The reproduction now reads 0 of 100 denied and 100 of 100 allowed records.
 
 **Cost and limits.** One field in the export and one in the catalog; both sites must be upgraded before the rebuild. An ACL that the rebuilt site never lists stays until an operator deletes it,
-as does one that is deleted while the origin's catalog is being recreated. A restore from a backup keeps the ID, so it revokes the ACLs that are newer than the backup.
+as does one that is deleted while the origin's catalog is being recreated. A restore from a backup keeps the ID, and needed [another fix](bug-restore-revokes-denial-of-copy.md).

@@ -87,6 +87,8 @@ final class CatalogCodec {
                             .toList());
         } else if (entry instanceof CatalogEntry.RefillRelease release) {
             message.getRefillReleaseBuilder().setName(release.name()).setTopicId(TopicIds.toProto(release.topicId()));
+        } else if (entry instanceof CatalogEntry.DenialVersions denials) {
+            message.getDenialVersionsBuilder().setDigest(denials.digest()).addAllVersions(denials.versions());
         } else if (entry instanceof KeptLimits kept) {
             message.getKeptLimitsBuilder()
                     .setName(kept.name())
@@ -161,6 +163,10 @@ final class CatalogCodec {
             case RETENTION_MARGIN -> new CatalogEntry.RetentionMargin(message.getRetentionMargin());
             case LISTED_SITE -> new CatalogEntry.ListedSite(message.getListedSite());
             case TOPIC_FILTER -> decodeFilter(message.getTopicFilter());
+            case DENIAL_VERSIONS ->
+                new CatalogEntry.DenialVersions(
+                        message.getDenialVersions().getDigest(),
+                        List.copyOf(message.getDenialVersions().getVersionsList()));
             case REFILL_RELEASE ->
                 new CatalogEntry.RefillRelease(
                         message.getRefillRelease().getName(),

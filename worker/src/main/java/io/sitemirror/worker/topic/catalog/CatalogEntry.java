@@ -108,7 +108,7 @@ public sealed interface CatalogEntry {
     }
 
     /** Marks an ACL as created by the workers. It precedes the ACL's creation and outlives its deletion. {@code otherSites} also have it.
-     * {@code catalogIds} has the ID of each such site's catalog topic when it last listed the ACL, if that is known. */
+     * {@code catalogIds} has the ID of each such site's catalog topic when it last listed the ACL, if that is known. A slash and a denial's version can follow. */
     record ImportedAcl(String originSite, AclBinding binding, Set<String> otherSites, Map<String, String> catalogIds)
             implements CatalogEntry {
         public ImportedAcl(String originSite, AclBinding binding) {
@@ -172,6 +172,16 @@ public sealed interface CatalogEntry {
         @Override
         public String getKey() {
             return VERSION_3_KEY_PREFIX + "refill/" + name;
+        }
+    }
+
+    /** Random IDs of the recent states of this site's denials, oldest first, and a digest of the last state. */
+    record DenialVersions(String digest, List<Long> versions) implements CatalogEntry {
+        public static final String KEY = VERSION_3_KEY_PREFIX + "denials";
+
+        @Override
+        public String getKey() {
+            return KEY;
         }
     }
 

@@ -17,12 +17,16 @@ public final class CatalogReader {
     private CatalogReader() {}
 
     public static TopicCatalog readCatalog(RangeReader reader, String site, MirrorConfig config) {
+        return readState(reader).toCatalog(site, config);
+    }
+
+    static CatalogState readState(RangeReader reader) {
         Map<String, CatalogEntry> entries = new HashMap<>();
         reader.readRanges(reader.getLogRanges(List.of(CatalogLog.PARTITION)), (partition, record) -> {
             applyRecord(entries, record);
             return true;
         });
-        return new CatalogState(entries).toCatalog(site, config);
+        return new CatalogState(entries);
     }
 
     private static void applyRecord(Map<String, CatalogEntry> entries, LogRecord record) {

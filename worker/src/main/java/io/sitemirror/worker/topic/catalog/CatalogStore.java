@@ -4,6 +4,8 @@ import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.coordination.SiteIdentity;
 import io.sitemirror.worker.coordination.SiteRegistry;
 import io.sitemirror.worker.kafka.KafkaClients;
+import io.sitemirror.worker.kafka.fetch.BrokerRangeReader;
+import io.sitemirror.worker.kafka.fetch.RangeReader;
 import io.sitemirror.worker.kafka.group.GroupRecord;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.status.ProblemRegistry;
@@ -74,6 +76,7 @@ public final class CatalogStore implements SiteRegistry, CopyRequirements, AutoC
     private final BackgroundThread thread = new BackgroundThread("catalog");
     private final String site;
     private final ObservableValue<MirrorConfig> config;
+    private final KafkaClients clients;
     private final TopicAdmin admin;
     private final TopicConsumers consumers;
     private final CatalogLog log;
@@ -97,6 +100,7 @@ public final class CatalogStore implements SiteRegistry, CopyRequirements, AutoC
         this.config = config;
         this.admin = new TopicAdmin(admin, clients);
         this.problems = problems;
+        this.clients = clients;
         consumers = new TopicConsumers(clients);
         log = new CatalogLog(clients, CatalogLog.TOPIC);
         adoptionBackup = new AdoptionBackup(clients, internalTopics);
@@ -181,6 +185,13 @@ public final class CatalogStore implements SiteRegistry, CopyRequirements, AutoC
                 newEntries.stream().filter(entry -> !state.contains(entry)).toList();
         if (!changedEntries.isEmpty() || !deletions.isEmpty()) {
             waitUntilPublished(log.appendEntries(changedEntries, deletions));
+        }
+    }
+
+    /** Reads the entries from the brokers, which lack some of those in memory after a restore. */
+    public CatalogState readStoredState() {
+        try (RangeReader reader = new BrokerRangeReader(clients, IsolationLevel.READ_UNCOMMITTED)) {
+            return CatalogReader.readState(reader);
         }
     }
 

@@ -123,6 +123,7 @@ public final class ExportPublisher {
                     .setCatalogId(next.catalogId())
                     .setAclsUnreadable(next.aclsUnreadable())
                     .addAllUnpurgedTopics(next.unpurgedTopics())
+                    .addAllDenialVersions(next.denialVersions())
                     .build());
         }
 

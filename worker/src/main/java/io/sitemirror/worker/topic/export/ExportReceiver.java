@@ -69,7 +69,8 @@ public final class ExportReceiver implements ConnectionHandler {
                     new HashMap<>(recordSizes),
                     update.getCatalogId(),
                     update.getAclsUnreadable(),
-                    Set.copyOf(update.getUnpurgedTopicsList())));
+                    Set.copyOf(update.getUnpurgedTopicsList()),
+                    List.copyOf(update.getDenialVersionsList())));
         }
     }
 

@@ -18,6 +18,7 @@ import org.apache.kafka.common.acl.AclBinding;
  * @param catalogId the ID of the site's catalog topic, which a rebuild changes; empty for an earlier release
  * @param aclsUnreadable whether the site should export ACLs and may have some, but could not read them
  * @param unpurgedTopics the repartition topics whose old records nobody deletes
+ * @param denialVersions random IDs of the recent states of the denials, ending with that of {@code acls}; empty if unknown
  */
 public record SiteExports(
         Map<String, OriginTopic> topics,
@@ -27,7 +28,8 @@ public record SiteExports(
         Map<String, List<Long>> recordSizes,
         String catalogId,
         boolean aclsUnreadable,
-        Set<String> unpurgedTopics) {
+        Set<String> unpurgedTopics,
+        List<Long> denialVersions) {
     public static final SiteExports EMPTY = new SiteExports(Map.of(), Set.of(), false);
 
     public SiteExports(Map<String, OriginTopic> topics, Set<AclBinding> acls, boolean aclsListed) {
@@ -40,7 +42,7 @@ public record SiteExports(
             boolean aclsListed,
             boolean aclsUnfiltered,
             Map<String, List<Long>> recordSizes) {
-        this(topics, acls, aclsListed, aclsUnfiltered, recordSizes, "", false, Set.of());
+        this(topics, acls, aclsListed, aclsUnfiltered, recordSizes, "", false, Set.of(), List.of());
     }
 
     public List<Long> getRecordSizes(String name) {

@@ -18,6 +18,8 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.commons.lang3.StringUtils;
+import org.apache.commons.lang3.math.NumberUtils;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.CreateAclsResult;
 import org.apache.kafka.common.acl.AclBinding;
@@ -202,8 +204,7 @@ final class AclReconciler {
             String originSite = sites.first();
             ImportedAcl stored = importedAcls.get(acl);
             Map<String, String> catalogIds = new HashMap<>(stored == null ? Map.of() : stored.catalogIds());
-            sites.forEach(site -> catalogIds.put(
-                    site, exports.getOrDefault(site, SiteExports.EMPTY).catalogId()));
+            sites.forEach(site -> catalogIds.put(site, getListId(acl, exports.getOrDefault(site, SiteExports.EMPTY))));
             if (stored != null) {
                 Stream.concat(Stream.of(stored.originSite()), stored.otherSites().stream())
                         .filter(site -> mayStillHaveAcl(stored, site, exports))
@@ -223,11 +224,23 @@ final class AclReconciler {
                         || isRebuiltSince(entry, site, exports));
     }
 
-    /** A rebuilt cluster lacks the ACLs of the former one, although nobody has deleted them. */
+    /** Returns the catalog ID, for a denial followed by a slash and the version that lists it. */
+    private static String getListId(AclBinding acl, SiteExports exports) {
+        List<Long> versions = exports.denialVersions();
+        return exports.catalogId()
+                + (isDenial(acl) && !versions.isEmpty() ? "/" + versions.get(versions.size() - 1) : "");
+    }
+
+    /** A rebuilt cluster lacks the ACLs of the former one, and a restored one its later ones, although nobody has deleted them. */
     private static boolean isRebuiltSince(ImportedAcl entry, String site, Map<String, SiteExports> exports) {
-        String listedId = entry.catalogIds().getOrDefault(site, "");
-        String currentId = exports.getOrDefault(site, SiteExports.EMPTY).catalogId();
-        return !listedId.isEmpty() && !currentId.isEmpty() && !listedId.equals(currentId);
+        String listId = entry.catalogIds().getOrDefault(site, "");
+        SiteExports current = exports.getOrDefault(site, SiteExports.EMPTY);
+        String version = StringUtils.substringAfter(listId, '/');
+        return !listId.isEmpty()
+                && !current.catalogId().isEmpty()
+                && (!StringUtils.substringBefore(listId, '/').equals(current.catalogId())
+                        || (!version.isEmpty()
+                                && current.denialVersions().lastIndexOf(NumberUtils.toLong(version)) < 0));
     }
 
     /** Creates {@code ownGrants} first, and then applies all changes that restrict access before any that extends it. Removes each created ACL from {@code missingAcls}. */

@@ -159,7 +159,8 @@ public final class TopicManager implements AutoCloseable {
                         exports.aclsUnreadable(),
                         exports.unpurgedTopics().stream()
                                 .filter(topics::containsKey)
-                                .collect(Collectors.toSet()));
+                                .collect(Collectors.toSet()),
+                        exports.denialVersions());
             });
         }
     }
@@ -212,7 +213,9 @@ public final class TopicManager implements AutoCloseable {
                 "",
                 aclResult.unreadable(),
                 purges.findUnpurgedTopics(
-                        context.store().getCatalog().get().exportedTopics().values())));
+                        context.store().getCatalog().get().exportedTopics().values()),
+                acls.map(listed -> DenialHistory.updateVersions(context.store(), listed))
+                        .orElse(List.of())));
         discovery.applyListing(listing);
         if (isLeader()) {
             copyReconciler.reconcileCopies(exports, aclResult.lacksAcls());

@@ -37,6 +37,7 @@ class CatalogCodecTest {
                 new CatalogEntry.CompactionSuspension("north.orders", 7),
                 new CatalogEntry.RetentionMargin("north.orders"),
                 new CatalogEntry.ListedSite("north"),
+                new CatalogEntry.DenialVersions("digest", List.of(-1L, 2L)),
                 new CatalogEntry.RefillRelease("north.orders", new Uuid(3, 4)),
                 new CatalogEntry.TopicFilter(-3, 9, List.of()),
                 new CatalogEntry.TopicFilter(
@@ -96,6 +97,7 @@ class CatalogCodecTest {
         boolean needsVersion3 = entry instanceof CatalogEntry.RetentionMargin
                 || entry instanceof CatalogEntry.ListedSite
                 || entry instanceof CatalogEntry.RefillRelease
+                || entry instanceof CatalogEntry.DenialVersions
                 || entry instanceof CatalogEntry.TopicFilter;
         boolean needsVersion2 = entry instanceof CatalogEntry.RequiredBatchSize
                 || entry instanceof CatalogEntry.CompactionSuspension

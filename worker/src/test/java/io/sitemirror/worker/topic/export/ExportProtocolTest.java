@@ -81,7 +81,8 @@ class ExportProtocolTest {
                 Map.of("topic-1", List.of(0L, 70L)),
                 "catalog-id",
                 true,
-                Set.of("topic-1")));
+                Set.of("topic-1"),
+                List.of(-1L, 2L)));
         publishAndVerify(exports);
     }
 

@@ -290,7 +290,8 @@ class TopicReconciliationIT {
         String copy = createBoundedCopyWithOldRecord(name);
         SiteExports purged = harbor.exports.get("north");
         harbor.exports.put(
-                "north", new SiteExports(purged.topics(), Set.of(), false, false, Map.of(), "", false, Set.of(name)));
+                "north",
+                new SiteExports(purged.topics(), Set.of(), false, false, Map.of(), "", false, Set.of(name), List.of()));
         waitForConfigs(copy, Map.of("retention.ms", "999999999999999"));
         waitForProblem(copy, "no application purges");
         harbor.deleteRecordsBefore(copy, 1);
@@ -746,7 +747,48 @@ class TopicReconciliationIT {
 
     private void exportAcls(String catalogId, AclBinding... acls) {
         harbor.exports.put(
-                "north", new SiteExports(Map.of(), Set.of(acls), true, true, Map.of(), catalogId, false, Set.of()));
+                "north",
+                new SiteExports(Map.of(), Set.of(acls), true, true, Map.of(), catalogId, false, Set.of(), List.of()));
+    }
+
+    @Test
+    void keepsADenialThatARestoreOfItsOriginHasLost() {
+        AclBinding older = createAcl(GROUP, "restored-older", "restored", DENY, AclOperation.READ);
+        AclBinding newer = createAcl(GROUP, "restored-newer", "restored", DENY, AclOperation.READ);
+        AclBinding grant = createAcl(GROUP, "restored-allowed", "restored", ALLOW, AclOperation.READ);
+        exportVersionedAcls(List.of(1L, 2L), older, newer, grant);
+        waitForAcls("User:restored", older, newer, grant);
+
+        exportVersionedAcls(List.of(1L), older);
+        waitForAcls("User:restored", older, newer);
+        exportVersionedAcls(List.of(1L, 3L));
+        waitForAcls("User:restored", newer);
+
+        exportVersionedAcls(List.of(1L, 3L, 4L), newer, grant);
+        waitForAcls("User:restored", newer, grant);
+        exportVersionedAcls(List.of(1L, 3L, 4L, 5L));
+        waitForAcls("User:restored");
+        harbor.runCyclesUntil(() -> assertThat(harbor.store.getState().getEntries(CatalogEntry.ImportedAcl.class))
+                .noneMatch(entry -> entry.binding().pattern().name().startsWith("restored-")));
+    }
+
+    private void exportVersionedAcls(List<Long> versions, AclBinding... acls) {
+        harbor.exports.put(
+                "north",
+                new SiteExports(Map.of(), Set.of(acls), true, true, Map.of(), "restored", false, Set.of(), versions));
+    }
+
+    @Test
+    void storesAVersionForEachChangeOfTheDenials() {
+        AclBinding denial = createAcl(GROUP, "versioned", "versioned", DENY, AclOperation.READ);
+        AclBinding grant = createAcl(GROUP, "versioned", "versioned", ALLOW, AclOperation.READ);
+        List<Long> first = DenialHistory.updateVersions(harbor.store, Set.of(denial));
+
+        assertThat(DenialHistory.updateVersions(harbor.store, Set.of(denial, grant)))
+                .isEqualTo(first);
+        assertThat(DenialHistory.updateVersions(harbor.store, Set.of(grant)))
+                .hasSize(2)
+                .startsWith(first.get(0));
     }
 
     @Test
@@ -861,7 +903,8 @@ class TopicReconciliationIT {
         waitForCopy("north.before-failure", 1);
         topics.put(
                 "after-failure", new OriginTopic("north", "after-failure", getOriginId("after-failure"), 1, Map.of()));
-        harbor.exports.put("north", new SiteExports(topics, Set.of(), false, false, Map.of(), "", true, Set.of()));
+        harbor.exports.put(
+                "north", new SiteExports(topics, Set.of(), false, false, Map.of(), "", true, Set.of(), List.of()));
         harbor.runCyclesUntil(() -> {});
         assertThat(harbor.getCatalog().remoteTopics()).doesNotContainKey("north.after-failure");
         assertThat(getCopy("north.before-failure").aclsMissing()).isFalse();
