@@ -12,7 +12,7 @@
 
 **Cost.** Deleting the group after an idle trial retires a group that is stopped elsewhere, as after a trial with commits. Its other offsets stay.
 A deletion that is followed by a start at another site is [still not a reset there](bug-reused-group-id.md).
-If only some offsets were deleted, that move is `ready`, because single offsets also expire.
+The deletion of [single offsets](bug-partition-reset-stays-local.md) is one.
 
 A deletion at a site where the group did not last run is still undone. It leaves the same records as a cleanup at a former site, after which a failback would have no position.
 `OpenSeedBugsTest.deletionAtTheTargetOfAMoveResetsTheGroup` is expected to fail.

@@ -9,6 +9,7 @@
 | Seeds | History | Fix |
 |---|---|---|
 | 40637, 57851, 68465 | A partition appears during a takeover, and the former owner had stored no list of topics. The first snapshot waited until the monotonic clock read 10 s, which outside the simulation is normally long past. | A new owner stores at once |
+| 76220 | The same, after the site has lost that list with its state | The origin marks its seed of a partition that it saw appear after the group, and the group's site then commits it too. Former releases ignore the mark. |
 | 48449, 83230 | One link is cut before the group's first commit. The site behind it gets only a third site's seed of an added partition. | During an outage it seeds all origins of that topic |
 | 70517 | A cut keeps a new topic from the group's site. The third site reaches both, sees no outage, and learns of the group after the topic. | Polls already carry a site's longest silence. Topics of a third origin that appeared in it are seeded for that site's groups, after 6 s. |
 | None | Two origins appear while the group is excluded. It still counted as seeded. | Its inclusion covers the topics since its start |

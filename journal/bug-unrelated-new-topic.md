@@ -40,3 +40,4 @@ Seeding all origins for every such group would make `failover` refuse its exact 
 
 When a site goes dark, its producers move too, so an origin that was idle gets records before the consumer starts. Each other site now gives such a group presumed seeds in all origins of
 the topics that it reads completely, up to 500 per shard. The other two limits rose by 500. The test is `MissingSeedTest.idleOriginsOfAnAssignGroupAreSeededWhileItsSiteIsDarkAndBlockNoLaterMove`; it failed before.
+Those seeds are below the log start of any old topic, so that `failover` at first reported `would skip` after the outage. That check is for client-side patterns, and now applies only to groups that subscribe.

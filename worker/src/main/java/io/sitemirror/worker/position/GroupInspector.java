@@ -199,7 +199,7 @@ final class GroupInspector {
                     && position.getTranslationState() != TranslationState.REJECTED) {
                 if (topics.matchesBrokerSidePattern(position.partition.topic()) && isSeedRaised(position, summary)) {
                     summary.setBelowLogStart(true);
-                } else if (!topics.hasBrokerSidePattern()
+                } else if (topics.mayHaveClientSidePattern()
                         && !unmatchedTopics.contains(position.partition.topic())
                         && isSeedRaised(position, summary)) {
                     raisedUnreadTopics.add(position.partition.topic());

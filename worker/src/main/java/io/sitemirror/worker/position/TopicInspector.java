@@ -1,11 +1,13 @@
 package io.sitemirror.worker.position;
 
 import io.sitemirror.worker.position.model.CheckpointVersion;
+import io.sitemirror.worker.position.model.MergeResult;
 import io.sitemirror.worker.position.state.GroupState;
 import io.sitemirror.worker.position.state.PositionState;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -46,7 +48,9 @@ final class TopicInspector {
             }
         }
         presumedTopics.removeAll(otherTopics);
-        if (!group.hasCommit()) {
+        if (group.hasCommit()) {
+            deletedAtSource = hasRemovedPartition(group);
+        } else {
             for (PositionState position : group.positions.values()) {
                 if (position.getCommittedOffset() != PositionState.NO_OFFSET
                         && (hasOffsetOfDeletedTopic(position)
@@ -60,7 +64,27 @@ final class TopicInspector {
         }
     }
 
-    /** Returns whether the group has offsets here, although it expired or was deleted where it last ran. That may have been a reset. */
+    /** Returns whether members' offsets were removed where they last ran, in only a part of a topic. */
+    private boolean hasRemovedPartition(GroupState group) {
+        Set<String> committedTopics = new HashSet<>();
+        Set<String> retiredTopics = new HashSet<>();
+        for (PositionState position : group.positions.values()) {
+            MergeResult merge = position.mergeVersions();
+            if (merge.getKind() == CheckpointVersion.Kind.COMMIT) {
+                committedTopics.add(position.partition.topic());
+            } else if (merge.getKind() == CheckpointVersion.Kind.RETIRED
+                    && position.getReachedOffset() != PositionState.NO_OFFSET
+                    && !hasOffsetOfDeletedTopic(position)
+                    && merge.winners().stream()
+                            .anyMatch(winner -> winner.details().patterns() != null
+                                    && winner.details().lastCommitTimeMs() != 0)) {
+                retiredTopics.add(position.partition.topic());
+            }
+        }
+        return !Collections.disjoint(committedTopics, retiredTopics);
+    }
+
+    /** Returns whether the group has offsets here, although they expired or were deleted where it last ran. That may have been a reset. */
     boolean isDeletedAtSource() {
         return deletedAtSource;
     }
@@ -87,8 +111,8 @@ final class TopicInspector {
         return (subscribes || presumedTopics.contains(topic)) && !readTopics.contains(topic);
     }
 
-    boolean hasBrokerSidePattern() {
-        return !expressions.isEmpty();
+    boolean mayHaveClientSidePattern() {
+        return subscribes && expressions.isEmpty();
     }
 
     /** Returns the unread topics whose first seed was made before {@code timeMs}, and which are therefore older. */

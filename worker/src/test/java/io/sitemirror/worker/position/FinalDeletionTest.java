@@ -2,7 +2,9 @@ package io.sitemirror.worker.position;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sitemirror.worker.position.query.FailoverReport;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
@@ -146,6 +148,64 @@ class FinalDeletionTest extends CommitScenario {
                 .map(site -> site.coordinator.fetchOffset(GROUP, partition))
                 .containsOnlyNulls();
         assertPositions(300, 300, 300);
+    }
+
+    /** Kafka Connect resets one partition of a sink in this way. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deletedOffsetOfOneSubscribedPartitionIsResetAtAllSites(boolean commitsAtEast) {
+        moveTwoPartitionsToEast(commitsAtEast);
+
+        removeOffsetAtEast();
+
+        assertPositions(0, -1, 0);
+        assertThat(mesh.sites)
+                .map(site -> SeedingTest.fetchPosition(site, GROUP, 1))
+                .containsOnly(50L);
+    }
+
+    @Test
+    void deletedOffsetsOfAWholeSubscribedTopicChangeNoOtherSite() {
+        moveTwoPartitionsToEast(true);
+
+        east.coordinator.commitOffset(GROUP, new TopicPartition("north.orders", 1), null);
+        removeOffsetAtEast();
+
+        assertPositions(300, -1, 300);
+    }
+
+    @Test
+    void removalOfOneSubscribedPartitionThatMayBeAnExpiryMakesAMoveInexact() {
+        moveTwoPartitionsToEast(true);
+        mesh.advanceSeconds(180);
+
+        removeOffsetAtEast();
+
+        assertPositions(300, -1, 300);
+        List<FailoverReport> reports = new ArrayList<>();
+        new SimulatedCommands(mesh, reports::add).runFailover(north, GROUP, Duration.ofSeconds(15));
+        assertThat(reports.get(reports.size() - 1).groups())
+                .map(FailoverReport.Group::state)
+                .containsExactly(FailoverReport.State.INEXACT);
+    }
+
+    private void moveTwoPartitionsToEast(boolean commitsAtEast) {
+        setOffsetRetention(east);
+        mesh.sites.forEach(site -> site.setPartitionCount(2));
+        north.joinGroup(GROUP, SimulatedMesh.SITE_NAMES);
+        north.coordinator.resetOffset(GROUP, new TopicPartition("orders", 1), 50);
+        north.commitPosition(GROUP, "east", 7);
+        north.commitPosition(GROUP, "harbor", 7);
+        commitAndWait(north, 200);
+        north.leaveGroup(GROUP);
+        mesh.advanceSeconds(3);
+        east.joinGroup(GROUP, SimulatedMesh.SITE_NAMES);
+        if (commitsAtEast) {
+            commitAndWait(east, 300);
+        }
+        mesh.advanceSeconds(12);
+        east.leaveGroup(GROUP);
+        mesh.advanceSeconds(3);
     }
 
     private void runIdleMemberAtEast() {

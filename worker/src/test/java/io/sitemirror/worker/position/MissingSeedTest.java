@@ -3,6 +3,7 @@ package io.sitemirror.worker.position;
 import static io.sitemirror.worker.position.SeedingTest.addCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sitemirror.worker.position.session.ShardId;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
@@ -173,6 +174,36 @@ class MissingSeedTest extends CommitScenario {
 
         setCopy(east, new Uuid(2, 2), 2);
         mesh.advanceSeconds(5);
+
+        assertThat(east.coordinator.fetchOffset(GROUP, ADDED)).isNotNull();
+    }
+
+    @Test
+    void idleOriginWhoseFirstRecordsWereDeletedBlocksNoMoveAfterAnOutage() {
+        east.startOffset = 50;
+        mesh.isolateSite(north);
+        mesh.advanceSeconds(10);
+        mesh.restoreAll();
+        mesh.advanceSeconds(15);
+
+        assertThat(east.fetchPosition(GROUP, "harbor")).isEqualTo(50);
+        assertThat(runFailover(east, GROUP)).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void partitionThatAppearsWhileTheGroupsSiteLosesItsStateIsSeededThere(boolean subscribed) {
+        if (subscribed) {
+            east.joinGroup(GROUP, List.of(ORIGIN));
+        }
+        commitAndWait(east, 200);
+        east.killWorkers();
+        east.coordinator.getLog(ShardId.STATE_TOPIC, GROUP).truncate(0);
+        mesh.sites.forEach(site -> site.setPartitionCount(2));
+        mesh.advanceSeconds(2);
+
+        east.restoreWorkers();
+        mesh.advanceSeconds(10);
 
         assertThat(east.coordinator.fetchOffset(GROUP, ADDED)).isNotNull();
     }

@@ -55,16 +55,18 @@ final class Seeder {
     /** A group that needs no more seeds than this gets them even if other groups have exhausted the limit. */
     private static final int GUARANTEED_SEED_COUNT = 100;
 
-    /** Why a topic is seeded. Only {@code INFERRED} seeds are committed at the site that makes them. */
+    /** Why a topic is seeded. Only the last two are committed at the site that makes them. */
     private enum Reason {
         SUBSCRIBED,
         ASSIGNED,
         /** An existing further origin of a topic that the group reads at this site. Other sites take it for inferred. */
         NAMESAKE,
-        INFERRED;
+        INFERRED,
+        /** Like {@code INFERRED}, for a partition that is known to be younger than the group. */
+        NEW_PARTITION;
 
         boolean isInferred() {
-            return this == NAMESAKE || this == INFERRED;
+            return this != SUBSCRIBED && this != ASSIGNED;
         }
     }
 
@@ -434,24 +436,65 @@ final class Seeder {
                 if (position != null) {
                     state.presumedSeeds.confirmSeed(position);
                 }
-                if (position == null || needsSeed(position, reason, index >= firstNewIndex)) {
-                    seeds.put(
-                            partition,
-                            (index >= firstNewIndex || (position == null && restoredTopics.contains(name)))
-                                    ? Reason.INFERRED
-                                    : reason);
+                if (position != null && mistookNewPartition(position, topic.originSite())) {
+                    seeds.put(partition, Reason.NEW_PARTITION);
+                } else if (position == null || needsSeed(position, reason, index >= firstNewIndex)) {
+                    Reason existingReason =
+                            position == null && restoredTopics.contains(name) ? Reason.INFERRED : reason;
+                    seeds.put(partition, index >= firstNewIndex ? Reason.NEW_PARTITION : existingReason);
                 }
             }
         });
+        Map<String, Long> firstRecordOffsets = new HashMap<>();
         for (PositionState position : group.positions.values()) {
-            if (position.isSeedDue()
+            if ((position.isSeedDue() || position.isOffsetDeleted())
                     && state.getScope().includesPartition(position.partition)
                     && isRetired(position)
+                    && (position.isSeedDue() || isResetByDeletion(position, firstRecordOffsets))
                     && confirmTopic(position)) {
                 seeds.putIfAbsent(position.partition, Reason.ASSIGNED);
             }
         }
         return seeds;
+    }
+
+    /**
+     * Returns whether a member's offset was deleted where the group last ran, and another of its topic was kept. Members
+     * read whole topics, so that is no cleanup. {@code firstRecordOffsets} caches the oldest remaining record by topic.
+     */
+    private boolean isResetByDeletion(PositionState deleted, Map<String, Long> firstRecordOffsets) {
+        CheckpointVersion own = deleted.findVersion(state.getScope().site());
+        if (own == null
+                || own.details().patterns() == null
+                || !deleted.group.isLastActiveSite()
+                || !deleted.mergeVersions().includesSite(own.site())) {
+            return false;
+        }
+        long firstRecordOffset = firstRecordOffsets.computeIfAbsent(
+                deleted.partition.topic(),
+                topic -> deleted.group.positions.values().stream()
+                        .filter(other -> other.partition.topic().equals(topic)
+                                && other.getCommittedOffset() != PositionState.NO_OFFSET)
+                        .mapToLong(PositionState::getRecordOffset)
+                        .min()
+                        .orElse(Long.MAX_VALUE));
+        return firstRecordOffset < deleted.getRecordOffset();
+    }
+
+    /** Returns whether this site leaves a partition to the reset policy, although its origin saw it appear after the group. */
+    private boolean mistookNewPartition(PositionState position, String originSite) {
+        if (position.getCommittedOffset() != PositionState.NO_OFFSET) {
+            return false;
+        }
+        CheckpointVersion own = position.findVersion(state.getScope().site());
+        CheckpointVersion origin = position.findVersion(originSite);
+        return own != null
+                && origin != null
+                && origin.details().newPartition()
+                && (!own.passive() || position.isSeedRemoteOnly())
+                && origin.lineage().includes(own.lineage())
+                && position.getUnconvertedCommit() == null
+                && position.getVersions().stream().allMatch(version -> version.kind() == CheckpointVersion.Kind.SEED);
     }
 
     /** Only a subscription replaces an offset that expired or was deleted. A recreated topic needs a new seed. */
@@ -484,7 +527,7 @@ final class Seeder {
         Uuid topicId = Objects.requireNonNull(state.getScope().topics().get(partition.topic()))
                 .originId();
         // A recreation at the origin removes no offset in a copy, so this one was removed from the group itself.
-        boolean restartsInCopy = position.isSeedDue()
+        boolean restartsInCopy = (position.isSeedDue() || position.isOffsetDeleted())
                 && !reason.isInferred()
                 && !state.getScope().isOrigin(partition);
         Checkpoint former = restartsInCopy ? null : findLowestWinner(position);
@@ -504,7 +547,12 @@ final class Seeder {
             state.addLogEndSeed(position, version);
         } else {
             OriginPosition start = new OriginPosition(topicId, OriginPosition.UNKNOWN_EPOCH, 0);
-            state.setLocalCheckpoint(position, new Checkpoint(markCopy(version, partition), start, ""));
+            // A copy also appears when an old topic becomes mirrored, so only the origin knows that a partition is new.
+            CheckpointVersion marked =
+                    reason == Reason.NEW_PARTITION && state.getScope().isOrigin(partition)
+                            ? state.internVersion(version.withDetails(CommitDetails.ofNewPartition()))
+                            : markCopy(version, partition);
+            state.setLocalCheckpoint(position, new Checkpoint(marked, start, ""));
         }
     }
 

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  *     It orders no offsets
  * @param ambiguousRewind whether the site's last rewind may have been a late or compacted commit of no rewind
  * @param assignedWithEpoch whether the consumer uses {@code assign()} and commits leader epochs
+ * @param newPartition whether this is the origin's seed of a partition that is younger than the group
  */
 public record CommitDetails(
         @Nullable List<String> patterns,
@@ -33,11 +34,12 @@ public record CommitDetails(
         boolean topicDeleted,
         long lastCommitTimeMs,
         boolean ambiguousRewind,
-        boolean assignedWithEpoch) {
+        boolean assignedWithEpoch,
+        boolean newPartition) {
     public static final CommitDetails UNKNOWN = new CommitDetails(null, true, null);
 
     public CommitDetails(@Nullable List<String> patterns, boolean exact, @Nullable List<OriginGap> gaps) {
-        this(patterns, exact, gaps, OriginPosition.UNKNOWN_EPOCH, false, false, false, 0, false, false);
+        this(patterns, exact, gaps, OriginPosition.UNKNOWN_EPOCH, false, false, false, 0, false, false, false);
     }
 
     public CommitDetails withConversion(ConvertedCommit converted) {
@@ -51,7 +53,8 @@ public record CommitDetails(
                 false,
                 0,
                 ambiguousRewind,
-                assignedWithEpoch);
+                assignedWithEpoch,
+                newPartition);
     }
 
     public CommitDetails withCommitFacts(@Nullable List<String> newPatterns, boolean isForeign, boolean isStateful) {
@@ -65,7 +68,8 @@ public record CommitDetails(
                 false,
                 0,
                 ambiguousRewind,
-                assignedWithEpoch);
+                assignedWithEpoch,
+                newPartition);
     }
 
     public CommitDetails withDeletedTopic() {
@@ -79,7 +83,8 @@ public record CommitDetails(
                 true,
                 0,
                 ambiguousRewind,
-                assignedWithEpoch);
+                assignedWithEpoch,
+                newPartition);
     }
 
     public CommitDetails withLastCommitTime(long timeMs) {
@@ -93,7 +98,8 @@ public record CommitDetails(
                 topicDeleted,
                 timeMs,
                 ambiguousRewind,
-                assignedWithEpoch);
+                assignedWithEpoch,
+                newPartition);
     }
 
     public CommitDetails withAmbiguousRewind() {
@@ -107,7 +113,8 @@ public record CommitDetails(
                 topicDeleted,
                 lastCommitTimeMs,
                 true,
-                assignedWithEpoch);
+                assignedWithEpoch,
+                newPartition);
     }
 
     public CommitDetails withAssignedEpoch(boolean hasEpoch) {
@@ -123,7 +130,14 @@ public record CommitDetails(
                         topicDeleted,
                         lastCommitTimeMs,
                         ambiguousRewind,
-                        hasEpoch);
+                        hasEpoch,
+                        newPartition);
+    }
+
+    /** Returns the details of the origin's seed in a partition that is younger than the group. */
+    public static CommitDetails ofNewPartition() {
+        return new CommitDetails(
+                null, true, null, OriginPosition.UNKNOWN_EPOCH, false, false, false, 0, false, false, true);
     }
 
     static CommitDetails fromProto(CheckpointGeneration message) {
@@ -141,13 +155,15 @@ public record CommitDetails(
                 message.getTopicDeleted(),
                 message.getLastCommitTimeMs(),
                 message.getAmbiguousRewind(),
-                message.getAssignedWithEpoch());
+                message.getAssignedWithEpoch(),
+                message.getNewPartition());
     }
 
     void writeTo(CheckpointGeneration.Builder message) {
         message.setStatefulStreams(statefulStreams)
                 .setTopicDeleted(topicDeleted)
                 .setAssignedWithEpoch(assignedWithEpoch)
+                .setNewPartition(newPartition)
                 .setAmbiguousRewind(ambiguousRewind);
         message.setInexact(!exact).setForeign(foreign).setLastCommitTimeMs(lastCommitTimeMs);
         if (staleEpoch >= 0) {

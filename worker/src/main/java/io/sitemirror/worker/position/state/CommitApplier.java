@@ -45,6 +45,7 @@ public final class CommitApplier {
             long timeMs) {
         CommitHistory history = position.getHistory();
         CheckpointVersion own = position.findVersion(state.getScope().site());
+        position.setCommitTimestampMs(timestampMs);
         if (position.isDisplaced()) {
             undoDisplacement(position, own, commit);
         }

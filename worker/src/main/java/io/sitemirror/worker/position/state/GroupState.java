@@ -285,7 +285,7 @@ public final class GroupState {
     }
 
     /** See {@link ActiveSiteTracker}. */
-    boolean isLastActiveSite() {
+    public boolean isLastActiveSite() {
         return lastActiveSite;
     }
 

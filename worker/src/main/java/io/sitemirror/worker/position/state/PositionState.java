@@ -115,6 +115,12 @@ public final class PositionState {
     /** Whether the removed offset was a translation that was too young to expire. */
     private boolean translationDeleted;
 
+    /** The same for a translation or an application's commit. */
+    private boolean offsetDeleted;
+
+    /** The timestamp of the application's last commit that this owner has read, or 0. */
+    private long commitTimestampMs;
+
     /** Null once the position is removed. */
     private @Nullable PositionBlock block;
 
@@ -604,6 +610,7 @@ public final class PositionState {
             localTopicId = topicId == null ? localTopicId : topicId;
             removalPending = false;
             translationDeleted = false;
+            offsetDeleted = false;
             seedDue = false;
             lineage = Objects.requireNonNullElse(lineage, Lineage.ROOT);
         }
@@ -678,6 +685,16 @@ public final class PositionState {
                 && translationTimestampMs > 0
                 && timestampMs >= translationTimestampMs
                 && timestampMs - translationTimestampMs < minLifetimeMs;
+        long writeTimeMs = Math.max(translationTimestampMs, commitTimestampMs);
+        offsetDeleted |= timestampMs >= writeTimeMs && timestampMs - writeTimeMs < minLifetimeMs;
+    }
+
+    void setCommitTimestampMs(long timestampMs) {
+        commitTimestampMs = timestampMs;
+    }
+
+    public boolean isOffsetDeleted() {
+        return offsetDeleted;
     }
 
     long getTranslationTimestampMs() {
