@@ -71,6 +71,7 @@ final class ActiveSiteTracker {
         GroupState group = position.group;
         // After a takeover, it is unknown what the other site had received.
         if (version.kind() == CheckpointVersion.Kind.COMMIT
+                && group.commitTimestampMs != 0
                 && (group.getLastCommitTimeMs() == 0
                         || group.commitTimestampMs + MAX_IMPORT_DELAY_MS > state.getSilenceStartMs(version.site()))) {
             concurrentGroups.add(group);
