@@ -32,6 +32,11 @@ public final class StateStore {
     /** No committed offset represents a clamped checkpoint, so it would be lost with its source. */
     private static final long CLAMPED_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
 
+    private static final long MAX_CLAMPED_INTERVAL_NANOS = Duration.ofSeconds(3).toNanos();
+
+    /** With this ratio of interval to encoding time, the snapshots of 50 shards take a tenth of their thread. */
+    private static final int CLAMPED_INTERVAL_FACTOR = 500;
+
     /** Bounds the replay of commits that changed no state. */
     private static final long PROGRESS_INTERVAL_NANOS = Duration.ofMinutes(1).toNanos();
 
@@ -48,6 +53,7 @@ public final class StateStore {
     private @Nullable Snapshot pendingSnapshot;
     private StoredShardProgress durableProgress = StoredShardProgress.getDefaultInstance();
     private long snapshotNanos;
+    private long clampedIntervalNanos = CLAMPED_INTERVAL_NANOS;
     private long clampedRevision;
     private boolean legacyRecordsDeleted;
     private boolean leaderUnchanged;
@@ -102,6 +108,7 @@ public final class StateStore {
             return;
         }
 
+        long startNanos = session.getNanoTime();
         StateRecords.putProducerIds(partition, claim.getPublishedProducerIds());
         boolean required = state.isStoreRequired();
         StoredShardProgress snapshotProgress = progress.get();
@@ -111,6 +118,9 @@ public final class StateStore {
         StateRecords.putLeaderEpoch(partition);
         partition.sendChanges();
         snapshotNanos = session.getNanoTime();
+        clampedIntervalNanos = Math.max(
+                CLAMPED_INTERVAL_NANOS,
+                Math.min(CLAMPED_INTERVAL_FACTOR * (snapshotNanos - startNanos), MAX_CLAMPED_INTERVAL_NANOS));
         clampedRevision = clampedStore.getRevision();
         pendingSnapshot = new Snapshot(partition.getRevision(), () -> {
             durableProgress = snapshotProgress;
@@ -139,7 +149,7 @@ public final class StateStore {
     private boolean isSnapshotDue() {
         long elapsedNanos = session.getNanoTime() - snapshotNanos;
         return state.isStoreRequired()
-                || (elapsedNanos >= CLAMPED_INTERVAL_NANOS && clampedStore.getRevision() != clampedRevision)
+                || (elapsedNanos >= clampedIntervalNanos && clampedStore.getRevision() != clampedRevision)
                 || (elapsedNanos >= SNAPSHOT_INTERVAL_NANOS && state.hasUnstoredChanges())
                 || elapsedNanos >= PROGRESS_INTERVAL_NANOS;
     }
