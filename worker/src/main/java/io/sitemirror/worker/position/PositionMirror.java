@@ -230,16 +230,22 @@ final class PositionMirror {
         supervisor.onPartitionsChanged(changedPartitions, invalidatedPartitions);
         changedPartitions.clear();
         invalidatedPartitions.clear();
-        supervisor.runTick(refreshInterval);
+        List<PositionShard> tickedShards = supervisor.runTickSlice(refreshInterval);
         refillGate.runTick();
         copyEndClient.runTick();
         adoptedRecordClient.runTick();
         exports.removeIf(ExportSession::isClosed);
-        for (PositionShard shard : shards) {
-            List<PositionState> changedPositions = shard.takePositionsToExport();
-            exports.forEach(export -> export.queueChanges(shard, changedPositions));
+        for (PositionShard shard : tickedShards) {
+            if (shard.isRunning()) {
+                List<PositionState> changedPositions = shard.takePositionsToExport();
+                exports.forEach(export -> export.queueChanges(shard, changedPositions));
+            }
         }
         exports.forEach(ExportSession::sendUpdateIfDue);
+        if (!supervisor.isTickFinished()) {
+            tickTimer.continueTick(this::runTick);
+            return;
+        }
 
         long statusNanos = scheduler.getNanoTime();
         status = new StatusSnapshot(

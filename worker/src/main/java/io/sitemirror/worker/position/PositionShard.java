@@ -142,7 +142,7 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
         inbox = new CheckpointInbox(state, planner, context.offsets());
         claim = new ShardClaim(session);
         producers = new ProducerPool(session, claim, transactionScheduler);
-        clampedStore = new ClampedStore(session, state, requestTick);
+        clampedStore = new ClampedStore(session, state, this::onUnclampedValuesStored);
         store = new StateStore(session, claim, state, clampedStore, this::onStateLoaded, requestTick);
         converter = new CommitConverter(state, context.offsets(), scheduler);
         sweep = new ExpirySweep(state, scheduler, scheduler.getCurrentTimeMillis());
@@ -236,7 +236,8 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
 
     @Override
     public long getOldestUnconvertedNanos() {
-        return converter.getOldestWaitingNanos();
+        // An update can be sent after another shard's slice of the tick, when this one has read further commits.
+        return Math.min(conversionNanos, converter.getOldestWaitingNanos());
     }
 
     @Override
@@ -276,8 +277,24 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
         }
     }
 
-    /** Does the work that has accumulated. Translations are committed again every {@code refreshInterval}. */
-    void runTick(Duration refreshInterval) {
+    /** Continues the conversions between two ticks. A first commit needs three lookups in a row. */
+    void continueConversions() {
+        converter.convertWithoutSeeding(conversionNanos);
+    }
+
+    /** Returns whether received checkpoints wait only for a tick. */
+    boolean isBarrierReached() {
+        return barrierOffset != null
+                && phase instanceof Running running
+                && running.reader().getReadPosition().offset() >= barrierOffset;
+    }
+
+    /**
+     * Does the work that has accumulated. Translations are committed again every {@code refreshInterval}.
+     *
+     * @param saturated whether the next tick can be seconds away, so that no transaction may be postponed to it
+     */
+    void runTick(Duration refreshInterval, boolean saturated) {
         if (session.isClosed()) {
             return;
         }
@@ -287,7 +304,7 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
         }
         ShardReader reader = running.reader();
         ShardCommitter committer = running.committer();
-        committer.runTick(importProgress::finishTransaction);
+        committer.runTick(saturated, importProgress::finishTransaction);
         updateSilentSites();
         converter.convertCommits(conversionNanos, summary::checkGroup);
         conversionNanos = Math.max(conversionNanos, reader.getCaughtUpNanos());
@@ -302,9 +319,11 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
         }
         boolean leaderChanged = reader.getReadPosition().leaderEpoch() != progress.getReadLeaderEpoch();
         store.storeChanges(leaderChanged, () -> advanceProgress(reader), committer::skipInterval);
-        continueLookups();
+        if (!saturated || committer.hasTransaction()) {
+            continueLookups();
+        }
         if (merged) {
-            beginTransactionIfDue(committer, refreshInterval);
+            beginTransactionIfDue(committer, refreshInterval, saturated);
         } else if (!committer.hasTransaction()) {
             committer.cancelPreparation();
         }
@@ -352,10 +371,17 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
     public void onChunkApplied() {
         if (phase instanceof Running running) {
             running.committer().advanceTransaction();
-            if (barrierOffset != null && running.reader().getReadPosition().offset() >= barrierOffset) {
+            if (isBarrierReached()) {
                 requestTick.run();
             }
         }
+    }
+
+    private void onUnclampedValuesStored() {
+        if (phase instanceof Running running) {
+            running.committer().advanceTransaction();
+        }
+        requestTick.run();
     }
 
     private void updateSilentSites() {
@@ -431,13 +457,13 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
         return barrierOffset == null;
     }
 
-    private void beginTransactionIfDue(ShardCommitter committer, Duration refreshInterval) {
+    private void beginTransactionIfDue(ShardCommitter committer, Duration refreshInterval, boolean saturated) {
         // One tick for the lookups lets a single request carry all offsets of a group.
         boolean lookupStarted = inbox.takeLookupStarted();
         if (!committer.tryPrepareTransaction()) {
             return;
         }
-        prepared = !prepared && lookupStarted;
+        prepared = !prepared && lookupStarted && !saturated;
         if (prepared) {
             committer.cancelPreparation();
             return;

@@ -14,6 +14,9 @@ import io.sitemirror.worker.position.state.MirrorScope;
 import io.sitemirror.worker.position.state.WaitingPositions;
 import io.sitemirror.worker.runtime.Backoff;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +46,15 @@ final class ShardSupervisor {
     /** A shard that runs again within this time has seen a coordinator change, not an outage of the site. */
     private static final long CONTINUITY_TIMEOUT_NANOS = Duration.ofSeconds(15).toNanos();
 
+    /** Bounds how long the shards' ticks delay a response, because a translation needs ten or more round trips in a row. */
+    private static final long SLICE_NANOS = Duration.ofMillis(10).toNanos();
+
+    /** A longer tick shows that the thread is saturated. */
+    private static final long LONG_TICK_NANOS = Duration.ofMillis(250).toNanos();
+
+    /** The tasks that the current tick has yet to run. */
+    private final Deque<Task> dueTasks = new ArrayDeque<>();
+
     private final Map<ShardId, Task> tasks = new LinkedHashMap<>();
     private final WaitingPositions waitingPositions = new WaitingPositions();
     private final ShardContext context;
@@ -52,6 +64,8 @@ final class ShardSupervisor {
     private final TransactionScheduler transactionScheduler;
     private MirrorScope scope;
     private long sessionCount;
+    private long tickStartNanos;
+    private long previousTickDurationNanos;
     private long minOffsetLifetimeMs;
     private boolean assigned;
     private long firstAssignmentNanos;
@@ -93,6 +107,7 @@ final class ShardSupervisor {
         for (Task task : List.copyOf(tasks.values())) {
             if (!assignedShards.contains(task.id)) {
                 tasks.remove(task.id);
+                dueTasks.remove(task);
                 task.shard.close();
                 task.problem.clearProblem();
             }
@@ -116,11 +131,44 @@ final class ShardSupervisor {
         }
     }
 
-    void runTick(Duration refreshInterval) {
+    /** Begins or continues a tick, and returns the shards that have run. */
+    List<PositionShard> runTickSlice(Duration refreshInterval) {
         transactionScheduler.runTick();
         updateLegacyWorkers();
-        tasks.values().forEach(task -> task.runTick(refreshInterval));
+        long startNanos = context.scheduler().getNanoTime();
+        boolean saturated = previousTickDurationNanos > LONG_TICK_NANOS;
+        List<PositionShard> shards = new ArrayList<>();
+        if (dueTasks.isEmpty()) {
+            dueTasks.addAll(tasks.values());
+            tickStartNanos = startNanos;
+        } else {
+            saturated |= startNanos - tickStartNanos > LONG_TICK_NANOS;
+            for (Task task : tasks.values()) {
+                if (task.shard.isBarrierReached()) {
+                    task.runTick(refreshInterval, saturated);
+                    shards.add(task.shard);
+                } else if (task.shard.isRunning() && startNanos - task.conversionNanos > LONG_TICK_NANOS) {
+                    task.conversionNanos = context.scheduler().getNanoTime();
+                    task.shard.continueConversions();
+                    shards.add(task.shard);
+                }
+            }
+        }
+        long deadlineNanos = context.scheduler().getNanoTime() + SLICE_NANOS;
+        while (!dueTasks.isEmpty() && context.scheduler().getNanoTime() - deadlineNanos < 0) {
+            Task task = dueTasks.remove();
+            task.runTick(refreshInterval, saturated);
+            shards.add(task.shard);
+        }
+        if (dueTasks.isEmpty()) {
+            previousTickDurationNanos = context.scheduler().getNanoTime() - tickStartNanos;
+        }
         importPending = !assigned || tasks.values().stream().anyMatch(Task::isImportPending);
+        return shards;
+    }
+
+    boolean isTickFinished() {
+        return dueTasks.isEmpty();
     }
 
     void setMinOffsetLifetime(Duration lifetime) {
@@ -152,6 +200,7 @@ final class ShardSupervisor {
         private CheckpointUpdater updater;
         private int failureCount;
         private long notRunningNanos;
+        private long conversionNanos;
         private long continuityDeadlineNanos = Long.MIN_VALUE;
 
         Task(ShardId id) {
@@ -165,13 +214,14 @@ final class ShardSupervisor {
             startShard();
         }
 
-        void runTick(Duration refreshInterval) {
+        void runTick(Duration refreshInterval, boolean saturated) {
             if (shard.isRunning()) {
                 updater.updateCheckpoints();
             }
             shard.state.setMinOffsetLifetimeMs(minOffsetLifetimeMs);
-            shard.runTick(refreshInterval);
+            shard.runTick(refreshInterval, saturated);
             long nowNanos = context.scheduler().getNanoTime();
+            conversionNanos = nowNanos;
             if (failureCount < FAILURE_COUNT_FOR_PROBLEM) {
                 WriteDelay delay = shard.getLongestDelay();
                 if (nowNanos - delay.startNanos() > PROBLEM_DELAY_NANOS) {

@@ -15,10 +15,14 @@ final class TickTimer implements Cancellable {
     /** Lets related events, such as a subscription and its poll, share one additional tick. */
     private static final long REQUEST_DELAY_NANOS = Duration.ofMillis(5).toNanos();
 
+    /** A timer without a delay would run before the event loop's next poll. */
+    private static final Duration POLL_DELAY = Duration.ofNanos(1);
+
     private final Scheduler scheduler;
     private final Runnable tick;
     private Cancellable periodicTimer = () -> {};
     private @Nullable Cancellable requestedTimer;
+    private @Nullable Runnable continuation;
     private long gapEndNanos;
 
     TickTimer(Scheduler scheduler, Runnable tick) {
@@ -42,17 +46,32 @@ final class TickTimer implements Cancellable {
         }
     }
 
+    /** Runs {@code nextSlice} of the current tick after the responses that have arrived. No tick begins until then. */
+    void continueTick(Runnable nextSlice) {
+        continuation = nextSlice;
+        scheduler.schedule(POLL_DELAY, () -> scheduler.execute(this::runContinuation));
+    }
+
     @Override
     public void cancel() {
+        continuation = null;
         periodicTimer.cancel();
         if (requestedTimer != null) {
             requestedTimer.cancel();
         }
     }
 
+    private void runContinuation() {
+        Runnable nextSlice = continuation;
+        continuation = null;
+        if (nextSlice != null) {
+            nextSlice.run();
+        }
+    }
+
     private void runTick() {
         long startNanos = scheduler.getNanoTime();
-        if (startNanos - gapEndNanos < 0) {
+        if (continuation != null || startNanos - gapEndNanos < 0) {
             requestTick();
             return;
         }

@@ -43,6 +43,7 @@ public final class ShardCommitter {
     private long nextTransactionNanos = Long.MIN_VALUE;
     private long catchUpEndNanos = Long.MIN_VALUE;
     private long progressNanos;
+    private long markerNanos = Long.MIN_VALUE;
 
     /** The reader of {@code context} must have replayed the log. */
     public ShardCommitter(CommitContext context, ShardClaim claim) {
@@ -53,8 +54,12 @@ public final class ShardCommitter {
         context.reader().getOpenTranslatorIds().forEach(this::supersedeTransaction);
     }
 
-    /** Passes the result of a finished transaction to {@code onFinished}: whether it left nothing to write. */
-    public void runTick(Consumer<Boolean> onFinished) {
+    /**
+     * Passes the result of a finished transaction to {@code onFinished}: whether it left nothing to write.
+     *
+     * @param saturated whether ticks are so rare that the gap must count from the marker instead of from this tick
+     */
+    public void runTick(boolean saturated, Consumer<Boolean> onFinished) {
         if (transaction == null) {
             return;
         }
@@ -64,7 +69,8 @@ public final class ShardCommitter {
             failure = transaction.getFailure();
             if (failure == null) {
                 progressNanos = session.getNanoTime();
-                nextTransactionNanos = Math.max(nextTransactionNanos, progressNanos + TRANSACTION_GAP_NANOS);
+                long gapStartNanos = saturated ? markerNanos : progressNanos;
+                nextTransactionNanos = Math.max(nextTransactionNanos, gapStartNanos + TRANSACTION_GAP_NANOS);
             } else {
                 LOG.debug(
                         "Abandoned a transaction in {}: {}",
@@ -154,6 +160,7 @@ public final class ShardCommitter {
                 session.failAsFenced(session.getShard().getOffsetsPartition(), marker.baseOffset());
             }
         } else if (transaction != null && transaction.includesBatch(marker)) {
+            markerNanos = session.getNanoTime();
             transaction.applyMarker(marker);
         } else {
             positions.forEach(context.state()::requestRewrite);

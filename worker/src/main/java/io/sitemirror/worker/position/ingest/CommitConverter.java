@@ -59,6 +59,12 @@ public final class CommitConverter {
      * @param sinceNanos a time before the commits that were read since the last call
      */
     public void convertCommits(long sinceNanos, Consumer<GroupState> onSeeded) {
+        convertWithoutSeeding(sinceNanos);
+        seeder.seedGroups(onSeeded);
+    }
+
+    /** The first part of {@link #convertCommits}, whose cost does not grow with the number of calls. */
+    public void convertWithoutSeeding(long sinceNanos) {
         for (PositionState position : state.positionsToConvert.drain()) {
             long commitNanos = waitingSinceNanos.getOrDefault(position, sinceNanos);
             boolean waiting = position.group.included
@@ -78,7 +84,6 @@ public final class CommitConverter {
                 }
             }
         }
-        seeder.seedGroups(onSeeded);
     }
 
     /** Returns a time before the oldest commit that is not converted yet, or the maximum if there is none. */
