@@ -25,6 +25,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -46,8 +47,8 @@ final class GroupInspector {
         logs = new LogInspector(scope, offsets);
     }
 
-    /** Describes {@code group} to the site {@code target}, which may move it there. */
-    GroupSummary describeSource(GroupState group, String target) {
+    /** Describes {@code group} to the site {@code target}, which may move it there and has seeds in {@code seededTopics}. */
+    GroupSummary describeSource(GroupState group, String target, List<String> seededTopics) {
         TopicInspector topics = new TopicInspector(catalog, group);
         GroupSummary.Builder summary = describeActivity(group, topics).setListsMirroredTopics(true);
         SubscriptionInspector subscription = new SubscriptionInspector(scope, group);
@@ -77,7 +78,24 @@ final class GroupInspector {
                 addFinalCopyEnd(position.partition, targetName, summary);
             }
         }
+        seededTopics.stream()
+                .filter(name -> isUnmatched(group, topics, target, name))
+                .forEach(summary::addUnmatchedTopics);
         return summary.addAllUnfinishedDeletedTopics(unfinishedTopics).build();
+    }
+
+    /** Returns whether members here have discovered the topic {@code targetName} of {@code target} without subscribing to it. */
+    private boolean isUnmatched(GroupState group, TopicInspector topics, String target, String targetName) {
+        String ownPrefix = OriginPartition.getRemoteTopicName(scope.site(), "");
+        Stream<String> localNames = targetName.startsWith(ownPrefix)
+                ? Stream.of(targetName.substring(ownPrefix.length()))
+                : Stream.of(targetName, OriginPartition.getRemoteTopicName(target, targetName));
+        long discoveryTimeMs = group.getDiscoveryTimeMs(shard.state.getCurrentTimeMillis());
+        return localNames
+                .filter(name ->
+                        scope.findExportedOrigin(new TopicPartition(name, 0), target) != null && topics.isUnread(name))
+                .mapToLong(shard.state.knownTopics::getCreationTimeMs)
+                .anyMatch(creationTimeMs -> creationTimeMs >= 0 && creationTimeMs < discoveryTimeMs);
     }
 
     private void addTargetCopyEnds(PositionState position, boolean deletedAtOrigin, GroupSummary.Builder summary) {

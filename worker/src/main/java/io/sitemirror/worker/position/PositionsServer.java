@@ -206,7 +206,7 @@ final class PositionsServer implements Requests.Handler {
                 response.addGroups(
                         peerSite.equals(site)
                                 ? inspector.describeTarget(group, sites, request.hasGroup())
-                                : inspector.describeSource(group, peerSite));
+                                : inspector.describeSource(group, peerSite, request.getSeededTopicsList()));
             }
         }
         return response.build();

@@ -363,7 +363,7 @@ class FailoverScenarioTest {
                         .forEach(group -> response.addGroups(
                                 site.equals(east)
                                         ? inspector.describeTarget(group, SITES, false)
-                                        : inspector.describeSource(group, "east")));
+                                        : inspector.describeSource(group, "east", List.of())));
             }));
         });
         return new FailoverAssessment(response.build(), "east", source, 0, Long.MAX_VALUE, answeredSites, Set.of())

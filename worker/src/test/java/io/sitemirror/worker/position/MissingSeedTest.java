@@ -3,6 +3,7 @@ package io.sitemirror.worker.position;
 import static io.sitemirror.worker.position.SeedingTest.addCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sitemirror.worker.config.NamePattern;
 import io.sitemirror.worker.position.session.ShardId;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
@@ -206,6 +207,40 @@ class MissingSeedTest extends CommitScenario {
         mesh.advanceSeconds(10);
 
         assertThat(east.coordinator.fetchOffset(GROUP, ADDED)).isNotNull();
+    }
+
+    @Test
+    void purgedTopicOfAnOutageBlocksAMoveOnlyUntilTheMembersHaveDiscoveredIt() throws Exception {
+        runSubscriberAtNorth(200);
+        mesh.isolateSite(north);
+        mesh.advanceSeconds(10);
+        addCopies(east, "audit");
+        mesh.advanceSeconds(3);
+        east.startOffset = 50;
+        mesh.restoreAll();
+        mesh.advanceSeconds(15);
+        runSubscriberAtNorth(300);
+        assertThat(runFailover(east, GROUP)).as("North lacks the topic").isFalse();
+
+        addCopies(north, "audit");
+        mesh.advanceSeconds(15);
+        assertThat(runFailover(east, GROUP)).as("no member has seen it").isFalse();
+
+        runSubscriberAtNorth(400);
+        assertThat(runFailover(east, GROUP)).as("a member has seen it").isTrue();
+        assertThat(new SimulatedCommands(mesh, report -> {})
+                        .createClient(east)
+                        .planFailover(new NamePattern(GROUP), null)
+                        .isReady())
+                .isTrue();
+    }
+
+    private void runSubscriberAtNorth(long position) {
+        north.joinGroup(GROUP, SimulatedMesh.SITE_NAMES);
+        SimulatedMesh.SITE_NAMES.forEach(origin -> north.commitPosition(GROUP, origin, position));
+        mesh.advanceSeconds(2);
+        north.leaveGroup(GROUP);
+        mesh.advanceSeconds(2);
     }
 
     private boolean runFailover(SimulatedSite target, String group) {

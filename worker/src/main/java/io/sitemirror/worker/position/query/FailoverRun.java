@@ -5,15 +5,20 @@ import io.sitemirror.worker.proto.PositionsResponse;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one {@code failover} command between its queries. It does no I/O. */
 public final class FailoverRun {
+    /** A source compares each of them with every group. */
+    private static final int MAX_SEEDED_TOPIC_COUNT = 1_000;
+
     private final String groupPattern;
     private final String target;
     private final @Nullable String source;
     private final Set<String> answeredSites = new HashSet<>();
     private final Set<String> resolvedGroups = new HashSet<>();
+    private final Set<String> seededTopics = new TreeSet<>();
     private List<String> groupsToResolve = List.of();
     private boolean pending;
 
@@ -29,7 +34,18 @@ public final class FailoverRun {
         return PositionsRequest.newBuilder()
                 .setGroupPattern(groupPattern)
                 .addAllResolveGroups(groupsToResolve)
+                .addAllSeededTopics(seededTopics)
                 .build();
+    }
+
+    /** Lets later queries ask whether members have discovered the raised topics of {@code response}. Returns whether one is new. */
+    boolean addSeededTopics(PositionsResponse response) {
+        return seededTopics.addAll(response.getGroupsList().stream()
+                .flatMap(summary -> summary.getRaisedUnreadTopicsList().stream())
+                .distinct()
+                .filter(topic -> !seededTopics.contains(topic))
+                .limit(MAX_SEEDED_TOPIC_COUNT - seededTopics.size())
+                .toList());
     }
 
     /** Assesses the response to the last request. The times are those of {@link FailoverAssessment}. */
@@ -44,8 +60,10 @@ public final class FailoverRun {
                 new FailoverAssessment(response, target, source, queryMs, elapsedMs, answeredSites, resolvedGroups);
         FailoverReport report = assessment.createReport();
         groupsToResolve = assessment.findResolvableGroups(report);
+        boolean hasNewTopics = addSeededTopics(response);
         pending = report.groups().stream()
-                .anyMatch(group -> group.state().isPending() && assessment.coversConflict(group));
+                .anyMatch(group -> (group.state().isPending() && assessment.coversConflict(group))
+                        || (hasNewTopics && !group.raisedUnreadTopics().isEmpty()));
         return report;
     }
 

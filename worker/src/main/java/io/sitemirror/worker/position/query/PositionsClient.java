@@ -170,6 +170,10 @@ public final class PositionsClient {
             queryNanos = System.nanoTime();
             response = sendRequest(run.createRequest());
         }
+        if (run.addSeededTopics(response)) {
+            queryNanos = System.nanoTime();
+            response = sendRequest(run.createRequest());
+        }
         return run.applyResponse(response, getElapsedMs(queryNanos), elapsedMs);
     }
 
