@@ -96,6 +96,7 @@ final class Worker {
 
         // Both addresses are bound before it joins, so that a worker that cannot start never takes shards.
         NettyTransport transport = register(waitForTransport(transportStart));
+        transport.setStoredClusterIds(catalogStore::findClusterId);
         HttpEndpoints http = register(HttpEndpoints.bind(addresses.http()));
         WarmUp warmUp = new WarmUp();
         GroupMembership membership =

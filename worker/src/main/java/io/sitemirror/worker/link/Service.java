@@ -32,6 +32,11 @@ public enum Service {
         return this == BUDGET || this == BUDGET_RELAY;
     }
 
+    /** Returns whether a server sends topics, records or positions of its Kafka cluster. */
+    public boolean carriesClusterData() {
+        return this != HEARTBEAT && this != DIRECTORY && this != STATUS && !carriesLeases();
+    }
+
     public Lane getLane() {
         return lane;
     }

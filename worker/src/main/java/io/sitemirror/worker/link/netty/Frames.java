@@ -24,6 +24,9 @@ final class Frames {
     /** The last frame of its sender, with a reason in ASCII. The receiver closes the socket. */
     static final int CLOSE = 5;
 
+    /** The ID of the server's Kafka cluster in ASCII. It is sent only to a client whose {@link #OPEN} has a byte after the preamble. */
+    static final int CLUSTER_ID = 6;
+
     static final int HEADER_SIZE = 4;
     static final int RECEIPT_SIZE = Long.BYTES + 2 * Integer.BYTES;
 

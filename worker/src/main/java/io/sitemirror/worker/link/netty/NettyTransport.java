@@ -105,6 +105,11 @@ public final class NettyTransport implements Transport, AutoCloseable {
         return ((InetSocketAddress) Objects.requireNonNull(serverChannel).localAddress()).getPort();
     }
 
+    /** Refuses data from any other cluster than a site's configured or stored one. The function also has the local site's ID, and returns null if unknown. */
+    public void setStoredClusterIds(Function<String, @Nullable String> clusterIdsBySite) {
+        registry.setStoredClusterIds(clusterIdsBySite);
+    }
+
     public LinkPacers getPacers() {
         return pacers;
     }

@@ -17,12 +17,14 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.net.SocketTimeoutException;
+import java.nio.charset.StandardCharsets;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import org.apache.commons.lang3.ArrayUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +59,16 @@ final class Session extends SimpleChannelInboundHandler<ByteBuf> {
 
         void onOpen(Session session);
 
+        /** Returns the ID of the local Kafka cluster, or null while it is unknown. */
+        default @Nullable String getLocalClusterId() {
+            return null;
+        }
+
+        /** Returns the cluster ID to which {@code site} is bound, or null if there is none. */
+        default @Nullable String getExpectedClusterId(String site) {
+            return null;
+        }
+
         void onClose(Session session, boolean wasOpen, Throwable cause);
     }
 
@@ -81,6 +93,7 @@ final class Session extends SimpleChannelInboundHandler<ByteBuf> {
     private List<X509Certificate> peerCertificates = List.of();
     private boolean client;
     private boolean closeRequested;
+    private boolean clusterIdRequested;
     private long remainingTicks = HANDSHAKE_TICKS;
     private long ticksSinceReceive;
     private long ticksSinceSend;
@@ -160,6 +173,7 @@ final class Session extends SimpleChannelInboundHandler<ByteBuf> {
         } else if (state == State.HANDSHAKE || (state == State.AUTHENTICATED && !earlyMessages.isEmpty())) {
             earlyMessages.add(message);
         } else {
+            sendClusterId();
             sender.sendMessage(message);
         }
     }
@@ -218,6 +232,8 @@ final class Session extends SimpleChannelInboundHandler<ByteBuf> {
         if (type == Frames.CLOSE) {
             abort(new EOFException(
                     "closed by the peer" + (payload.isReadable() ? ": " + Frames.readText(payload) : "")));
+        } else if (state == State.OPEN && client && type == Frames.CLUSTER_ID) {
+            checkClusterId(Frames.readText(payload));
         } else if (state == State.OPEN) {
             receiver.onFrame(type, payload);
             updateAutoRead();
@@ -304,7 +320,32 @@ final class Session extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     private void sendOpenFrame() {
-        channel.writeAndFlush(Frames.createFrame(Frames.OPEN, localPreamble.encode()));
+        byte[] payload = localPreamble.encode();
+        if (client
+                && localPreamble.service().carriesClusterData()
+                && !localPreamble.site().equals(getPeerSite())) {
+            payload = ArrayUtils.add(payload, (byte) 1);
+        }
+        channel.writeAndFlush(Frames.createFrame(Frames.OPEN, payload));
+    }
+
+    /** A worker accepts connections before it knows its cluster, but has no assignment until then. */
+    private void sendClusterId() {
+        String clusterId = clusterIdRequested && !closeRequested ? observer.getLocalClusterId() : null;
+        if (clusterId != null) {
+            clusterIdRequested = false;
+            channel.writeAndFlush(Frames.createFrame(Frames.CLUSTER_ID, clusterId.getBytes(StandardCharsets.US_ASCII)));
+        }
+    }
+
+    private void checkClusterId(String clusterId) {
+        String expectedId = observer.getExpectedClusterId(getPeerSite());
+        if (expectedId != null
+                && !Frames.readText(Unpooled.wrappedBuffer(expectedId.getBytes(StandardCharsets.US_ASCII)))
+                        .equals(clusterId)) {
+            abort(new IOException("site '" + getPeerSite() + "' is bound to Kafka cluster " + expectedId
+                    + ", but its worker uses " + clusterId));
+        }
     }
 
     private void onOpenFrame(ByteBuf payload) throws ProtocolException {
@@ -316,6 +357,7 @@ final class Session extends SimpleChannelInboundHandler<ByteBuf> {
             sender.sendClose("service " + localPreamble.service() + " is not running");
             return;
         }
+        clusterIdRequested = !client && payload.isReadable();
         state = State.OPEN;
         remainingTicks = Long.MAX_VALUE;
         counter.connectionCount.incrementAndGet();

@@ -7,6 +7,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.sitemirror.worker.config.HostPort;
 import io.sitemirror.worker.config.MirrorConfig;
+import io.sitemirror.worker.config.SiteConfig;
 import io.sitemirror.worker.link.Connection;
 import io.sitemirror.worker.link.ConnectionHandler;
 import io.sitemirror.worker.link.Service;
@@ -64,6 +65,7 @@ final class SessionRegistry implements Session.Observer {
     private final LinkPacers pacers;
     private final HostResolver resolver;
     private final ProblemRegistry problems;
+    private volatile Function<String, @Nullable String> storedClusterIds = unused -> null;
     private long nextRefusalLogNanos = System.nanoTime();
 
     SessionRegistry(
@@ -169,6 +171,22 @@ final class SessionRegistry implements Session.Observer {
             connection.attachHandler(listener.executor, listener.acceptor);
         }
         return listener != null;
+    }
+
+    /** This method is thread-safe. */
+    void setStoredClusterIds(Function<String, @Nullable String> clusterIdsBySite) {
+        storedClusterIds = clusterIdsBySite;
+    }
+
+    @Override
+    public @Nullable String getLocalClusterId() {
+        return storedClusterIds.apply(site);
+    }
+
+    @Override
+    public @Nullable String getExpectedClusterId(String peerSite) {
+        SiteConfig peer = config.get().sites().get(peerSite);
+        return peer != null && peer.clusterId() != null ? peer.clusterId() : storedClusterIds.apply(peerSite);
     }
 
     @Override

@@ -139,6 +139,14 @@ public final class CatalogStore implements SiteRegistry, CopyRequirements, AutoC
         return clusterIds;
     }
 
+    /** Returns the cluster ID of the local site or of another one, or null if it is not known yet. */
+    public @Nullable String findClusterId(String alias) {
+        if (!alias.equals(site)) {
+            return clusterIds.get(alias);
+        }
+        return identity.isDone() ? identity.join().clusterId() : null;
+    }
+
     @Override
     public void bindClusterId(String otherSite, String clusterId) {
         pendingEntries.add(new ClusterBinding(otherSite, clusterId));
