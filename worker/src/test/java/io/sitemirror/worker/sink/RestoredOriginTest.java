@@ -73,6 +73,41 @@ class RestoredOriginTest extends LinkedSinkScenario {
         assertProblem(PartitionProblems.ORIGIN_DIVERGED, "offsets 5 to 9");
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void repeatsNothingIfTheCopyStartsInALostTail(boolean tailHasOwnEpoch, boolean sinkRuns) {
+        copyInitialRecords("delete", 20);
+        if (tailHasOwnEpoch) {
+            origin.electLeader();
+        }
+        appendRecords(10);
+        assertEachRecordIsCopiedOnce();
+        if (sinkRuns) {
+            target.startOwner();
+            target.advanceMillis(5_000);
+        }
+        copy.deleteRecordsBefore(copy.getRecordHistory().get(25).offset());
+
+        origin.truncate(20);
+        target.advanceMillis(5_000);
+        appendRecords(3);
+
+        assertEachRecordIsCopiedOnce();
+    }
+
+    @Test
+    void repeatsNothingIfALostTailOfTheSameEpochHasCompactedTheLastCommonRecords() {
+        copyInitialRecords("compact", 30);
+        compactLog(copy, 15, 22);
+
+        origin.truncate(20);
+        appendRecords(3);
+        long endOffset = copy.getEndOffset();
+        runSink();
+
+        assertThat(getCopiedTimestamps(endOffset)).containsExactly(30L, 31L, 32L);
+    }
+
     @Test
     void copiesNewRecordsIfRetentionEmptiedTheCopy() {
         copyInitialRecords("delete", 10);

@@ -58,6 +58,10 @@ final class DivergenceSearch implements LogListener, Cancellable {
     private boolean gapFollowsCommonRecord;
     private boolean gapStartsLaterSegment;
     private Runnable comparingSearch = () -> {};
+
+    /** This search, or the comparing one that has replaced it. */
+    private DivergenceSearch lastSearch = this;
+
     private Cancellable operation = () -> {};
 
     DivergenceSearch(SearchScope scope, Divergence divergence, Consumer<Result> onResult) {
@@ -77,6 +81,7 @@ final class DivergenceSearch implements LogListener, Cancellable {
         comparingSearch = () -> {
             DivergenceSearch search = new DivergenceSearch(scope, divergence.withoutEpoch(), onResult);
             operation = search;
+            lastSearch = search;
             search.start(copyStartOffset, copyEndOffset, streamStartOffset, segmentStarts);
         };
         startOffset = copyStartOffset;
@@ -88,12 +93,12 @@ final class DivergenceSearch implements LogListener, Cancellable {
 
     /** Returns whether the search went back to offsets that the copy's retention has deleted. */
     boolean hasReachedDeletedRecords() {
-        return reachedDeletedRecords;
+        return lastSearch.reachedDeletedRecords;
     }
 
     /** Returns whether compaction may have removed records between the last common one and the next in the copy, or at the start of a later segment. */
     boolean hasGapAfterCommonRecord() {
-        return gapFollowsCommonRecord || gapStartsLaterSegment;
+        return lastSearch.gapFollowsCommonRecord || lastSearch.gapStartsLaterSegment;
     }
 
     @Override
