@@ -9,3 +9,8 @@
 **Fix.** It assumes that only if the loaded state is younger than the worker's first assignment, and than the last restart that one of its shards has found.
 
 **Test.** `CommitClassificationTest.formerMembersDoNotBlockAReturningSiteAfterATakeover` failed before.
+
+## The second cause
+
+The script still failed after that fix, because its first owner had stored the restart. It had also committed a clamped translation, which made the local commit passive, so the successor did not see that the group had moved away.
+A displaced commit now shows that. `clampedOffsetOfFormerMembersAdvancesAfterATakeover` failed before.

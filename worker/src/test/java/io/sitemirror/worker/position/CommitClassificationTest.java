@@ -279,6 +279,23 @@ class CommitClassificationTest extends CommitScenario {
         assertPositions(100, 200, 200);
     }
 
+    @Test
+    void clampedOffsetOfFormerMembersAdvancesAfterATakeover() {
+        north.joinGroup(GROUP, List.of(ORIGIN));
+        north.setEndOffset(ORIGIN, 200);
+        mesh.advanceSeconds(12);
+        north.stopSite();
+        runConsumer(east, ORIGIN, 900);
+        restartWorkers(north);
+        assertPositions(200, 900, 900);
+
+        restartWorkers(north);
+        north.setEndOffset(ORIGIN, 1_000);
+        mesh.advanceSeconds(3);
+
+        assertPositions(900, 900, 900);
+    }
+
     private void moveToEast() {
         commitAndWait(north, 110);
         commitAndWait(north, 120);

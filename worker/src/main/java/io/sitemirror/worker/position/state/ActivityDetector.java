@@ -27,7 +27,7 @@ public final class ActivityDetector {
                 || position.getOpenCommitCount() > 0
                 || position.getHistory().hasRecentCommit(nowMs)
                 || (position.hasOwnCommit()
-                        && !isPresumedDead(position.group)
+                        && !isPresumedDead(position)
                         && position.getHistory().isPeriodicCommitExpected(nowMs));
     }
 
@@ -54,14 +54,16 @@ public final class ActivityDetector {
     }
 
     public boolean hasMembers(PositionState position) {
-        return !isPresumedDead(position.group) && position.isSubscribed();
+        return !isPresumedDead(position) && position.isSubscribed();
     }
 
     private static boolean isRetiredElsewhere(PositionState position) {
         return position.lacksRewind(CheckpointVersion.joinLineages(position.getVersions()));
     }
 
-    private boolean isPresumedDead(GroupState group) {
-        return group.leaderEpoch < minMemberLeaderEpoch && group.hasMovedAway();
+    /** A displaced commit is passive, so it no longer shows a successor that the group has moved away. */
+    private boolean isPresumedDead(PositionState position) {
+        return position.group.leaderEpoch < minMemberLeaderEpoch
+                && (position.group.hasMovedAway() || position.isDisplaced());
     }
 }
