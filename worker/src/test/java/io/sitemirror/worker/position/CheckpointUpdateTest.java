@@ -82,6 +82,51 @@ class CheckpointUpdateTest extends CommitScenario {
         assertThat(north.fetchPosition(GROUP, "harbor")).isEqualTo(300);
     }
 
+    @Test
+    void removalOfASiteDoesNotExposeTheCommitOfAFormerSite() {
+        north.killWorkers();
+        removeHarborAfterItsCommit();
+        assertPositions(100, 300, 300);
+
+        north.restoreWorkers();
+        mesh.advanceSeconds(10);
+
+        assertPositions(300, 300, 300);
+    }
+
+    /** East starts on an outdated translation, and has not reached Harbor's last commit when that is deleted. */
+    @Test
+    void cleanupAtAFormerSiteLowersNoTranslation() {
+        east.joinGroup(GROUP, ORIGINS);
+        runConsumer(harbor, ORIGIN, 300);
+        commitAndWait(east, 110);
+
+        deleteGroup(harbor);
+        east.leaveGroup(GROUP);
+        mesh.advanceSeconds(10);
+
+        assertPositions(300, 300, 300);
+    }
+
+    @Test
+    void commitOfAClampedOffsetDoesNotLowerThePositionOfARemovedSite() {
+        east.setEndOffset(ORIGIN, 200);
+        harbor.commitPosition("other", ORIGIN, 300);
+        removeHarborAfterItsCommit();
+
+        east.commitPosition("other", ORIGIN, 200);
+        mesh.advanceSeconds(10);
+        assertThat(north.fetchPosition("other", ORIGIN)).isEqualTo(300);
+
+        east.setEndOffset(ORIGIN, 1_000);
+        mesh.advanceSeconds(5);
+        assertThat(east.fetchPosition("other", ORIGIN)).isEqualTo(300);
+
+        east.commitPosition("other", ORIGIN, 20);
+        mesh.advanceSeconds(5);
+        assertThat(north.fetchPosition("other", ORIGIN)).isEqualTo(20);
+    }
+
     private Checkpoint findCheckpointOfEast() {
         return getRunningShards(north).stream()
                 .flatMap(shard -> shard.state.getPositions(north.getPartition(ORIGIN)).stream())

@@ -13,6 +13,7 @@ import io.sitemirror.worker.position.state.GroupState;
 import io.sitemirror.worker.position.state.MirrorScope;
 import io.sitemirror.worker.position.state.PositionQueue;
 import io.sitemirror.worker.position.state.PositionState;
+import io.sitemirror.worker.position.state.RetiredProgress;
 import io.sitemirror.worker.position.state.ShardState;
 import io.sitemirror.worker.position.state.ShardSummary;
 import io.sitemirror.worker.runtime.Scheduler;
@@ -241,6 +242,9 @@ public final class TranslationPlanner {
         boolean isAbsent = position.getCommittedOffset() == PositionState.NO_OFFSET;
         if (hasLostSource(position, merge) && !isAbsent && activity.isOffsetInUse(position)) {
             state.adoptCommittedOffset(position);
+            merge = position.mergeVersions();
+        }
+        if (RetiredProgress.keepProgress(state, position, merge)) {
             merge = position.mergeVersions();
         }
         if (merge.isConflict()) {
