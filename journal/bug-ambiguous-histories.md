@@ -24,6 +24,8 @@ The false and lost rewinds above were silent: `status` had no problem, and `/rea
 | `position_rewind_ambiguous`, at every site and in the body of `/ready` | A rewind is not below its site's last commit, and replaces a compacted offset or a translation that its consumer may not have fetched | When no site's commit is further, or with a reset |
 | `position_replay_unconfirmed`, at the committing site | The first commit over a translated rewind reaches the site's last one, and its consumer may not have fetched the rewind | After one to two hours, or with a takeover |
 
+The first report ended early once the replay ran at the site that had been furthest (seeds 7534, 30871, 37276, 82669 and 91091 at fb9c3faa). That offset is now stored; `AmbiguousRewindTest.reportOutlastsAReplayAtTheSiteThatWasFurthest` failed before.
+
 The harmless twins are reported too. A rewind that a consumer without any local commit overwrites is still silent. The tests are `AmbiguousRewindTest` and the simulation's oracle `FALSE_REWIND_REPORTED`.
 
 Removing the simulation's exemption for backward commits showed one more such history: a member starts without an offset, a translation fills it in, and the member's first commit is below that.

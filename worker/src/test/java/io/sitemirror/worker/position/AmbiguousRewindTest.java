@@ -119,6 +119,21 @@ class AmbiguousRewindTest extends CommitScenario {
         assertProblems();
     }
 
+    /** The replay replaces the only checkpoint that had the further commit. */
+    @Test
+    void reportOutlastsAReplayAtTheSiteThatWasFurthest() {
+        moveToEast();
+        commitAndWait(north, 110);
+
+        commitAndWait(east, 500);
+        assertProblems(AMBIGUOUS);
+        mesh.sites.forEach(this::restartWorkers);
+        assertProblems(AMBIGUOUS);
+
+        commitAndWait(east, 900);
+        assertProblems();
+    }
+
     private void moveToEast() {
         commitAndWait(east, 900);
         mesh.advanceSeconds(10);

@@ -107,6 +107,9 @@ public final class PositionState {
     /** When this site regained its own rewind, which the committed offset does not reflect yet; otherwise 0. */
     private long regainedRewindTimeMs;
 
+    /** The furthest origin offset that an ambiguous rewind has superseded, once no checkpoint has it; otherwise 0. */
+    private long ambiguousReplayEndOffset;
+
     /** The last run before the offset's removal, if the group has run here. */
     private RestartResolver.@Nullable DeletedRun deletedRun;
 
@@ -335,6 +338,10 @@ public final class PositionState {
         SiteCell lastCell = null;
         for (SiteCell cell = firstCell; cell != null; cell = cell.next) {
             if (cell.getVersion().site().equals(checkpoint.getSite())) {
+                if (!cell.equalsExceptOffset(checkpoint)) {
+                    ambiguousReplayEndOffset =
+                            RewindAmbiguity.findReplayEndOffset(this, cell.getCheckpoint(), checkpoint);
+                }
                 cell.setCheckpoint(checkpoint);
                 return;
             }
@@ -533,6 +540,7 @@ public final class PositionState {
                 .setSeedTranslated(seedTranslated)
                 .setOriginCommitLost(originCommitLost)
                 .setRegainedRewindTimeMs(regainedRewindTimeMs)
+                .setAmbiguousReplayEndOffset(ambiguousReplayEndOffset)
                 .setDeletedRunEndMs(deletedRun == null ? 0 : deletedRun.endMs())
                 .setDeletedStartId(deletedRun == null ? 0 : deletedRun.startId())
                 .setTranslationTimestampMs(imported ? translationTimestampMs : 0)
@@ -567,6 +575,7 @@ public final class PositionState {
         seedTranslated = stored.getSeedTranslated();
         originCommitLost = stored.getOriginCommitLost();
         regainedRewindTimeMs = stored.getRegainedRewindTimeMs();
+        ambiguousReplayEndOffset = stored.getAmbiguousReplayEndOffset();
         deletedRun = stored.getDeletedRunEndMs() == 0
                 ? null
                 : new RestartResolver.DeletedRun(stored.getDeletedStartId(), stored.getDeletedRunEndMs());
@@ -699,6 +708,10 @@ public final class PositionState {
 
     long getTranslationTimestampMs() {
         return translationTimestampMs;
+    }
+
+    long getAmbiguousReplayEndOffset() {
+        return ambiguousReplayEndOffset;
     }
 
     long getRegainedRewindTimeMs() {

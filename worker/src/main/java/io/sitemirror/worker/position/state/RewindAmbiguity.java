@@ -41,11 +41,38 @@ final class RewindAmbiguity {
             if (winner.details().ambiguousRewind()
                     && winner.kind() == CheckpointVersion.Kind.COMMIT
                     && !merge.isIndependent()
-                    && isBehindOtherLineage(position.getCheckpoints(), winner.lineage())) {
+                    && (isBehindOtherLineage(position.getCheckpoints(), winner.lineage())
+                            || isBeforeReplayEnd(position, winner.lineage()))) {
                 return winner.site();
             }
         }
         return null;
+    }
+
+    /** Returns the position's ambiguous replay end once {@code next} has replaced {@code previous}. */
+    static long findReplayEndOffset(PositionState position, Checkpoint previous, Checkpoint next) {
+        Lineage lineage = next.version().lineage();
+        if (!previous.position().topicId().equals(next.position().topicId())
+                || position.getCheckpoints().stream()
+                        .map(Checkpoint::version)
+                        .noneMatch(version -> version.details().ambiguousRewind()
+                                && version.lineage().equals(lineage))) {
+            return 0;
+        }
+        boolean superseded = previous.version().kind() == CheckpointVersion.Kind.COMMIT
+                && !previous.version().lineage().includes(lineage);
+        return Math.max(
+                position.getAmbiguousReplayEndOffset(),
+                superseded ? previous.position().offset() : 0);
+    }
+
+    private static boolean isBeforeReplayEnd(PositionState position, Lineage lineage) {
+        return position.getAmbiguousReplayEndOffset()
+                > position.getCheckpoints().stream()
+                        .filter(rewound -> rewound.version().lineage().includes(lineage))
+                        .mapToLong(rewound -> rewound.position().offset())
+                        .max()
+                        .orElse(Long.MAX_VALUE);
     }
 
     private static boolean isBehindOtherLineage(List<Checkpoint> checkpoints, Lineage lineage) {
