@@ -647,6 +647,17 @@ class StateLossTest extends CommitScenario {
                 () -> assertThat(north.fetchPosition(GROUP, ORIGIN)).isEqualTo(900));
     }
 
+    @Test
+    void restoredOriginWhoseBackupHasATranslationRegainsItsLaterCommit() {
+        commitAndBackUp(east, 200);
+        Backup backup = createBackup(north);
+        commitAndWait(north, 900);
+
+        restoreBackup(backup);
+
+        assertPositions(900, 900, 900);
+    }
+
     private void restoreAfterRewind(Backup backup) {
         commitAndWait(east, 20);
         restoreBackup(backup, () -> east.joinGroup(GROUP, List.of(ORIGIN)), 3);

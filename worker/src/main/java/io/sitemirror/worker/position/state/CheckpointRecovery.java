@@ -321,7 +321,7 @@ public final class CheckpointRecovery {
     private Checkpoint limitToRestoredEpoch(PositionState position, Checkpoint restored, Checkpoint returned) {
         int leaderEpoch = restored.position().leaderEpoch();
         Checkpoint kept = restored.withVersion(returned.version());
-        if (!position.hasOwnCommit() || position.group.leaderEpoch > leaderEpochBeforeRestart || leaderEpoch < 0) {
+        if (position.group.leaderEpoch > leaderEpochBeforeRestart || leaderEpoch < 0) {
             return kept;
         }
         if (leaderEpoch == returned.position().leaderEpoch()) {
