@@ -17,3 +17,6 @@ That costs one local lookup. Tests: `ArchivedEpochEndTest`, `RestoredOriginTest.
 
 **What remains.** If the archive has evicted that range too, or it precedes an earlier divergence, records can repeat within the range that `origin_diverged` names. Resuming at the origin's own offset instead would skip records after a second election.
 `EpochEndRetentionTest.findsTheEndsOfEarlierEpochs` has a map without an archive, and is expected to fail.
+
+Elections in `RestoreSimulationTest` showed another history, in 11 of 12,000 seeds. The lost tail has compacted a value out of the copy, and the origin has compacted the last common record after it. That value is copied again.
+A restore that reused its offset looks the same to `DivergenceResolver`, and needs it copied. No fix was attempted; `RestoredOriginTest.repeatsNoValueThatALostTailReplacedIfTheOriginHasCompactedTheLastCommonRecord` is expected to fail.

@@ -1,5 +1,6 @@
 package io.sitemirror.worker.sink;
 
+import static io.sitemirror.testing.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.worker.kafka.fetch.LogRecord;
@@ -106,6 +107,39 @@ class RestoredOriginTest extends LinkedSinkScenario {
         runSink();
 
         assertThat(getCopiedTimestamps(endOffset)).containsExactly(30L, 31L, 32L);
+    }
+
+    @Test
+    void repeatsNothingIfTheOriginHasCompactedTheRecordsBeforeTheCopysGap() {
+        copyInitialRecords("compact", 9);
+        compactLog(copy, 2, 6);
+        compactLog(origin, 1, 2);
+
+        origin.truncate(3);
+        appendRecords(1);
+        long endOffset = copy.getEndOffset();
+        runSink();
+
+        assertThat(getCopiedTimestamps(endOffset)).containsExactly(9L);
+    }
+
+    @Test
+    void repeatsNoValueThatALostTailReplacedIfTheOriginHasCompactedTheLastCommonRecord() {
+        copyInitialRecords("compact", 9);
+        compactLog(copy, 1, 2);
+        compactLog(origin, 2, 3);
+
+        origin.truncate(3);
+        appendRecords(1);
+        long endOffset = copy.getEndOffset();
+        runSink();
+
+        expectFailure(
+                "unclean-election-compacted-duplicates",
+                "new records",
+                () -> assertThat(getCopiedTimestamps(endOffset))
+                        .as("new records")
+                        .containsExactly(9L));
     }
 
     @Test

@@ -126,7 +126,8 @@ public final class DivergenceResolver implements Cancellable {
                 || claimed.isUnknown()
                 || other.getOffset() > claimed.coordinates().offset();
         DivergenceSearch completedSearch = Objects.requireNonNull(search);
-        boolean compacted = completedSearch.hasGapAfterCommonRecord();
+        boolean compacted = completedSearch.hasGapAfterCommonRecord()
+                || (copy.compacted() && completedSearch.hasPassedRecordBelow(other.getOffset()));
         return (copied == null && completedSearch.hasReachedDeletedRecords())
                 || (compacted && (other.tombstone() || followsClaimedRecord));
     }

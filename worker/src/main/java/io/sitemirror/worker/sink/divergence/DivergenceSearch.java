@@ -101,6 +101,11 @@ final class DivergenceSearch implements LogListener, Cancellable {
         return lastSearch.gapFollowsCommonRecord || lastSearch.gapStartsLaterSegment;
     }
 
+    /** Returns whether the search passed a record below {@code originOffset}, which the origin may merely have compacted. */
+    boolean hasPassedRecordBelow(long originOffset) {
+        return lastSearch.firstLostOffset < originOffset;
+    }
+
     @Override
     public void cancel() {
         operation.cancel();
