@@ -23,5 +23,15 @@ and 250 new records in one copy, repeated the 250 in the other. `failover` calle
 
 **Cost.** A commit at the origin within the lost offsets repeats the replacement until the group has passed them.
 
-**Open.** A commit that arrives before the copy has found the divergence is still translated into the tail. Nothing at the target differs from a commit before the restore.
-`ReusedLeaderEpochTest.commitThatOvertakesTheDivergencePassesNoLostRecord` is expected to fail; no fix was attempted.
+## A commit that overtakes the divergence
+
+**Symptom.** A commit that arrived before the copy had found the divergence was translated into the tail, and that offset then counted as proof that the group had read so far.
+
+**Fix.** A restore implies a silence. For 30 s after one, `OriginReturns` keeps each group's offset from before the origin's first checkpoint. A divergence in that time limits the translation from that offset on.
+
+**Test.** `UnclampedPositionTest.commitThatOvertakesTheDivergenceOfARestoredOriginIsTakenBack`.
+
+**Cost.** One map entry per changed position for 30 s. After an unclean election in that time, a group repeats the lost records that it has read since the return.
+
+**Open.** The offset is wrong until the divergence is found, and stays so if the shard changes its owner in between.
+`ReusedLeaderEpochTest.commitThatOvertakesTheDivergencePassesNoLostRecord` is expected to fail. Holding every position until its copy is validated was rejected on paper: it would delay all of them after each outage.

@@ -391,6 +391,7 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
             boolean silent = silenceMs > SILENCE_TIMEOUT_MS
                     && !site.equals(state.getScope().site());
             state.setSilence(site, silent ? silenceMs : null);
+            state.recovery.originReturns.updateSite(site, silent, scheduler.getCurrentTimeMillis());
         }
     }
 

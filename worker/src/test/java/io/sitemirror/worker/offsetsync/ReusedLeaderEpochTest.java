@@ -130,6 +130,7 @@ class ReusedLeaderEpochTest extends SyncScenario {
         assertThat(translateCommit(COPY, commit).offset()).isEqualTo(31);
     }
 
+    /** A consumer that starts before the divergence is found gets the first translation, and a new owner keeps it. */
     @Test
     void commitThatOvertakesTheDivergencePassesNoLostRecord() {
         OriginPosition position = new OriginPosition(origin.getTopicId(), 1, 120);

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.sitemirror.client.ClampedPosition;
+import io.sitemirror.client.OriginPosition;
 import io.sitemirror.testing.KnownBug;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.kafka.group.GroupRecord;
+import io.sitemirror.worker.offsetsync.OriginGap;
 import io.sitemirror.worker.position.session.ShardId;
 import io.sitemirror.worker.status.CheckpointStatus;
 import io.sitemirror.worker.testing.SimulatedLog;
@@ -16,6 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -177,6 +180,30 @@ class UnclampedPositionTest extends PositionScenario {
         mesh.restoreAll();
         commitAndWait(north, 650);
         assertPositions(650, 650, 650);
+    }
+
+    /** Harbor finds a lost tail from offset 100 on after North's commit, which was made after a restore if North was silent. */
+    @ParameterizedTest
+    @CsvSource({"true, 2, 100", "true, 60, 120", "false, 2, 120"})
+    void commitThatOvertakesTheDivergenceOfARestoredOriginIsTakenBack(
+            boolean silent, int delaySeconds, long expectedPosition) {
+        if (silent) {
+            north.stopSite();
+            mesh.advanceSeconds(20);
+            north.restoreWorkers();
+        }
+        commitAndWait(north, 120);
+        mesh.advanceSeconds(5 + delaySeconds);
+        assertPositions(120, 120, 120);
+
+        Uuid topicId = north.catalog.get().exportedTopics().get("orders").topicId();
+        harbor.copyGaps =
+                List.of(new OriginGap(new OriginPosition(topicId, 0, 120), new OriginPosition(topicId, 0, 100)));
+        harbor.lostTailOffset = 100;
+        harbor.setEndOffset(ORIGIN, 900);
+        mesh.advanceSeconds(60);
+
+        assertPositions(120, 120, expectedPosition);
     }
 
     @Test

@@ -113,7 +113,8 @@ final class TranslationSelector {
                 position.partition,
                 checkpoint.position(),
                 findUnreadGaps(position, checkpoint),
-                getGroupOffset(position, checkpoint));
+                getGroupOffset(position, checkpoint, position.getReachedOffset()));
+local = local == null ? null : limitAfterReturn(position, checkpoint, local);
         long reachedOffset = position.getReachedOffset();
         if (local == null
                 || reachedOffset < 0
@@ -127,15 +128,29 @@ final class TranslationSelector {
         return new LocalPosition(Math.min(local.offset(), retainedOffset), LocalPosition.Kind.DIVERGED);
     }
 
+    /** Takes back the advance into a lost tail that a checkpoint caused before the copy had found the divergence. */
+    private @Nullable LocalPosition limitAfterReturn(PositionState position, Checkpoint checkpoint, LocalPosition local) {
+        long earlierOffset = state.recovery.originReturns.getReachedOffset(position, checkpoint.getSite());
+        if (earlierOffset == position.getReachedOffset() || !state.recovery.isOriginCheckpoint(position, checkpoint)) {
+            return local;
+        }
+        List<OriginGap> copyGaps = offsets.findGaps(position.partition);
+        if (copyGaps == null || copyGaps.stream().noneMatch(OriginGap::isLostTail)) {
+            return local;
+        }
+        LocalPosition limited = offsets.toLocal(position.partition, checkpoint.position(), findUnreadGaps(position, checkpoint), getGroupOffset(position, checkpoint, earlierOffset));
+        return limited == null || limited.kind() == LocalPosition.Kind.BEFORE_GAP ? limited : local;
+    }
+
     /** A first commit does not show the reset policy, so only {@code groups.latest} lets it pass records that the origin lost. */
-    private long getGroupOffset(PositionState position, Checkpoint checkpoint) {
+    private long getGroupOffset(PositionState position, Checkpoint checkpoint, long reachedOffset) {
         if (checkpoint.version().kind() == CheckpointVersion.Kind.SEED) {
             return PositionState.NO_OFFSET;
         }
-        return position.getReachedOffset() == PositionState.NO_OFFSET
+        return reachedOffset == PositionState.NO_OFFSET
                         && !state.getScope().startsAtLatest(position.group.name)
                 ? OffsetTranslator.NOTHING_REACHED
-                : position.getReachedOffset();
+                : reachedOffset;
     }
 
     /** A copy's loss is in all of its later commits, even if the group has read those records at another site. */

@@ -149,6 +149,7 @@ public final class CheckpointInbox {
         Checkpoint unplanned = state.positionsToTranslate.contains(position) && isAdvance(position, checkpoint)
                 ? position.findCheckpoint(checkpoint.getSite())
                 : null;
+        state.recovery.originReturns.recordCheckpoint(position, checkpoint.getSite());
         state.mergeCheckpoint(position, checkpoint);
         OriginPosition divergence = OriginGap.findDivergence(
                 checkpoint.position(), checkpoint.version().details().gaps());

@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * return that to it; see journal/bug-lost-site-state.md.
  */
 public final class CheckpointRecovery {
+    public final OriginReturns originReturns = new OriginReturns();
+
     /** P5's bound on the time from a rewind until its translation. */
     private static final long MAX_TRANSLATION_DELAY_MS = 10_000;
 
