@@ -33,6 +33,9 @@ final class CopyingSite extends AbstractSite {
     /** The configs of the origin topics to which a partition is added. */
     Map<String, String> topicConfigs = Map.of();
 
+    /** Whether a new stream starts at its origin's log start, instead of at offset 0 with a loss. */
+    boolean feedStartsAtLogStart;
+
     /** Whether no records arrive, as in a backlog. Checkpoints still do. */
     boolean feedStalled;
 

@@ -169,6 +169,64 @@ class RaisedStartTest {
                 () -> assertThat(fetchIndex("north")).isEqualTo(40));
     }
 
+    @ParameterizedTest
+    @CsvSource({"false", "true"})
+    void failbackOfAnIdleGroupOntoARaisedPositionHasItsGap(boolean restartsWorkers) {
+        commitAndWait("east", 10);
+        commitAndWait("north", 10);
+        deleteRecordsBefore("east", 30);
+        assertThat(fetchIndex("east")).isEqualTo(30);
+        if (restartsWorkers) {
+            mesh.getSite("east").killWorkers();
+            mesh.getSite("east").restoreWorkers();
+        }
+
+        commitAndWait("east", 40);
+
+        assertThat(fetchIndex("north")).isEqualTo(10);
+        assertThat(fetchIndex("harbor")).isEqualTo(10);
+    }
+
+    @Test
+    void startOnARaisedPositionInARefilledCopyHasItsGap() {
+        commitAndWait("east", 10);
+        mesh.getSite("east").deleteCopy("north.orders");
+        mesh.advanceSeconds(40);
+        assertThat(mesh.getSite("east").findLog(PARTITION).getEndIndex())
+                .as("refilled records")
+                .isGreaterThan(40);
+        deleteRecordsBefore("east", 30);
+
+        commitAndWait("east", 40);
+
+        assertThat(fetchIndex("north")).isEqualTo(10);
+    }
+
+    @Test
+    void thirdSiteKeepsTheRecordsThatTheCopyOfAnAddedPartitionNeverGot() {
+        mesh.getSite("harbor").feedStartsAtLogStart = true;
+        joinGroup("harbor");
+        commitAndWait("harbor", 10);
+        mesh.getSite("harbor").coordinator.setSubscribedTopics(GROUP, List.of());
+        mesh.isolateSite(mesh.getSite("harbor"));
+        mesh.getSite("north").addPartition(SECOND_PARTITION.topic());
+        mesh.advanceSeconds(70);
+        partition = SECOND_PARTITION;
+        deleteRecordsBefore("north", 30);
+        mesh.restoreAll();
+        mesh.advanceSeconds(30);
+
+        CopyingSite harbor = mesh.getSite("harbor");
+        for (long offset = 5; offset <= 10; offset += 5) {
+            harbor.coordinator.commitOffset(
+                    GROUP, harbor.findLog(partition).partition, new OffsetAndMetadata(offset, Optional.of(0), ""));
+            mesh.advanceSeconds(10);
+        }
+
+        assertThat(fetchIndex("east")).isZero();
+        assertThat(fetchIndex("north")).isEqualTo(39);
+    }
+
     @Test
     void otherSitesFollowAResetOfAnOvertakenCommit() {
         commitAndWait("harbor", 20);

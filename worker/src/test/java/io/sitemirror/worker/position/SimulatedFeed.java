@@ -74,6 +74,12 @@ record SimulatedFeed(CopyingMesh mesh, CopyingSite target, Scheduler process) im
             }
             if (!started) {
                 started = true;
+                if (target.feedStartsAtLogStart) {
+                    position = new OriginPosition(
+                            position.topicId(),
+                            position.leaderEpoch(),
+                            origin.findLog(partition).log.getStartOffset());
+                }
                 listener.onStart(position);
                 return;
             }

@@ -7,17 +7,21 @@ import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.position.model.Checkpoint;
 import io.sitemirror.worker.position.model.CheckpointVersion;
 import io.sitemirror.worker.position.model.MergeResult;
+import io.sitemirror.worker.position.model.TranslationState;
 import io.sitemirror.worker.position.state.CommitApplier;
 import io.sitemirror.worker.position.state.GroupState;
 import io.sitemirror.worker.position.state.MirrorScope;
 import io.sitemirror.worker.position.state.PositionState;
 import io.sitemirror.worker.position.state.ShardState;
 import io.sitemirror.worker.runtime.Scheduler;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
@@ -39,6 +43,9 @@ public final class CommitConverter {
     private record StartLookup(long requestNanos, long committedOffset) {}
 
     private final Map<PositionState, StartLookup> startLookups = new HashMap<>();
+
+    /** The positions whose waiting commits have replaced a raised translation. */
+    private final Set<PositionState> raisedPositions = new HashSet<>();
 
     private final Seeder seeder;
     private final ShardState state;
@@ -67,6 +74,9 @@ public final class CommitConverter {
     public void convertWithoutSeeding(long sinceNanos) {
         for (PositionState position : state.positionsToConvert.drain()) {
             long commitNanos = waitingSinceNanos.getOrDefault(position, sinceNanos);
+            if (position.getTranslationState() == TranslationState.RAISED) {
+                raisedPositions.add(position);
+            }
             boolean waiting = position.group.included
                     && state.getScope().includesPartition(position.partition)
                     && !tryConvert(position, position.getUnconvertedCommit(), commitNanos);
@@ -74,6 +84,7 @@ public final class CommitConverter {
                 waitingSinceNanos.remove(position);
                 secondCommitNanos.remove(position);
                 startLookups.remove(position);
+                raisedPositions.remove(position);
             } else if (tryConvert(position, position.getEarlierUnconvertedCommit(), commitNanos)) {
                 waitingSinceNanos.put(
                         position, Objects.requireNonNullElse(secondCommitNanos.remove(position), sinceNanos));
@@ -94,6 +105,7 @@ public final class CommitConverter {
             if (entry.getKey().getUnconvertedCommit() == null) {
                 secondCommitNanos.remove(entry.getKey());
                 startLookups.remove(entry.getKey());
+                raisedPositions.remove(entry.getKey());
                 entries.remove();
             } else {
                 oldestNanos = Math.min(oldestNanos, entry.getValue());
@@ -172,7 +184,9 @@ public final class CommitConverter {
                 && own.version().kind() == CheckpointVersion.Kind.COMMIT
                 && offsets.isExpiring(
                         partition, own.position(), getTopic(partition).retentionMs());
-        boolean overtaken = expiring || position.passesUnreadDeletion(offset, sinceNanos);
+        boolean overtaken = expiring
+                || followsRaisedTranslation(position, own)
+                || position.passesUnreadDeletion(offset, sinceNanos);
         if (converted == null
                 || (!overtaken
                         && position.getCheckpoints().stream()
@@ -183,6 +197,15 @@ public final class CommitConverter {
         if (offsets.hasDeletedRecords(partition)
                 && previous.stream().noneMatch(other -> other.version().kind() == CheckpointVersion.Kind.COMMIT)) {
             previous = selectCurrentCheckpoints(position.getCheckpoints());
+        }
+        Checkpoint seed = findFirstInferredSeed(position);
+        if (seed != null && previous.isEmpty()) {
+            LocalPosition start = offsets.toLocal(partition, seed.position());
+            if (start == null) {
+                return null;
+            }
+            // The origin had deleted the first records of a new partition before this site could copy them.
+            previous = start.kind() == LocalPosition.Kind.RAISED ? List.of(seed) : previous;
         }
         if (isForwardReset(commit, converted, previous)
                 && offset > offsets.findLogStart(partition)
@@ -198,6 +221,27 @@ public final class CommitConverter {
         RaisedStartGaps gaps = new RaisedStartGaps(offsets, partition, previous);
         List<OriginPosition> starts = gaps.findStarts(converted, hasRunHere && !overtaken ? own : null);
         return addRaisedStartGaps(position, gaps, converted, offset, starts, expiring);
+    }
+
+    /** A translation of an equal checkpoint can have replaced the commit of {@code own}. A new owner knows only that it is passive. */
+    private boolean followsRaisedTranslation(PositionState position, @Nullable Checkpoint own) {
+        return own != null
+                && own.version().kind() == CheckpointVersion.Kind.COMMIT
+                && ((!raisedPositions.isEmpty() && raisedPositions.contains(position))
+                        || (own.version().passive()
+                                && position.getCheckpoints().stream()
+                                        .anyMatch(other ->
+                                                !other.getSite().equals(own.getSite()) && own.isAtOrAfter(other))));
+    }
+
+    /** Returns the lowest inferred seed in a copy that starts at {@code earliest}, or null. */
+    private @Nullable Checkpoint findFirstInferredSeed(PositionState position) {
+        return position.getCheckpoints().stream()
+                .filter(seed -> seed.version().kind() == CheckpointVersion.Kind.SEED
+                        && seed.version().passive())
+                .min(Comparator.comparingLong(seed -> seed.position().offset()))
+                .filter(seed -> state.getScope().isCopiedFromEarliest(position.partition))
+                .orElse(null);
     }
 
     /** Looks up the log start if the known one shows no gap after {@code starts}, because it can be 5 s old. */

@@ -4,6 +4,7 @@ import io.sitemirror.client.OriginPartition;
 import io.sitemirror.worker.config.GroupOwner;
 import io.sitemirror.worker.config.GroupsConfig;
 import io.sitemirror.worker.config.MirrorConfig;
+import io.sitemirror.worker.config.StartPosition;
 import io.sitemirror.worker.position.query.StreamsDetector;
 import io.sitemirror.worker.topic.AdoptedPrefix;
 import io.sitemirror.worker.topic.OriginTopic;
@@ -47,7 +48,8 @@ public record MirrorScope(
             int partitionCount,
             Set<String> targets,
             Map<Integer, AdoptedPrefix> adoptedPrefixes,
-            long retentionMs) {}
+            long retentionMs,
+            int initialPartitionCount) {}
 
     public static MirrorScope of(String site, MirrorConfig config, TopicCatalog catalog) {
         Map<String, Topic> topics = new HashMap<>();
@@ -62,7 +64,8 @@ public record MirrorScope(
                                 topic.partitionCount(),
                                 findTargets(config, site, name),
                                 Map.of(),
-                                topic.getRetentionMs())));
+                                topic.getRetentionMs(),
+                                0)));
         catalog.remoteTopics()
                 .forEach((name, topic) -> topics.put(
                         name,
@@ -79,7 +82,8 @@ public record MirrorScope(
                                                 topic.origin().name())
                                         : Set.of(),
                                 topic.adoptedPrefixes(),
-                                getCopyRetentionMs(config, site, topic.origin()))));
+                                getCopyRetentionMs(config, site, topic.origin()),
+                                topic.getInitialPartitionCount())));
         Set<String> unadoptedCopies = catalog.excludedTopics().keySet().stream()
                 .filter(name -> config.migration().adoptTopics()
                         && config.getOtherSites(site).stream().anyMatch(origin -> name.startsWith(origin + ".")))
@@ -122,6 +126,15 @@ public record MirrorScope(
     public boolean isAmongAdoptedRecords(TopicPartition partition, long offset) {
         AdoptedPrefix prefix = findAdoptedPrefix(partition);
         return prefix != null && offset > 0 && offset < prefix.copyEndOffset();
+    }
+
+    /** Returns whether {@code partition} is a copy that omits no record on purpose. */
+    public boolean isCopiedFromEarliest(TopicPartition partition) {
+        Topic topic = topics.get(partition.topic());
+        return topic != null
+                && !isOrigin(partition)
+                && (partition.partition() >= topic.initialPartitionCount()
+                        || config.topics().getRule(topic.originName()).start().equals(StartPosition.EARLIEST));
     }
 
     public boolean isOrigin(TopicPartition partition) {
