@@ -70,6 +70,34 @@ public record ConvertedCommit(
         return unread == null || unread.end().offset() <= gap.start().offset();
     }
 
+    /** Returns {@code gap}, the end of a former topic or a lost tail in another copy, without what this consumer has read beyond it. */
+    public OriginGap shortenGap(OriginGap gap) {
+        Uuid topicId = gap.start().topicId();
+        List<OriginGap> laterGaps = streamGaps()
+                .filter(own -> own.start().topicId().equals(topicId))
+                .filter(own -> !own.isRetentionLoss()
+                        || own.end().offset() > gap.start().offset())
+                .toList();
+        OriginPosition readEnd = null;
+        if (laterGaps.size() == 1
+                && laterGaps.get(0).end().topicId().equals(gap.end().topicId())) {
+            OriginGap own = laterGaps.get(0);
+            boolean sameTail = gap.isLostTail()
+                    && own.isLostTail()
+                    && own.end().offset() == gap.end().offset();
+            readEnd = sameTail || !gap.end().topicId().equals(topicId) ? own.start() : null;
+        } else if (laterGaps.isEmpty()
+                && position.topicId().equals(topicId)
+                && !gap.end().topicId().equals(topicId)) {
+            readEnd = position;
+        }
+        return readEnd != null
+                        && readEnd.offset() > gap.start().offset()
+                        && readEnd.leaderEpoch() >= gap.start().leaderEpoch()
+                ? new OriginGap(readEnd, gap.end())
+                : gap;
+    }
+
     /** Returns this commit with {@code gap} before its other gaps. */
     public ConvertedCommit prependGap(OriginGap gap) {
         return withGaps(Stream.concat(Stream.of(gap), streamGaps()));

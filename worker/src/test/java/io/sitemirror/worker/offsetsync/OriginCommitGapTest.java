@@ -189,6 +189,36 @@ class OriginCommitGapTest extends SyncScenario {
         assertThat(translation).isEqualTo(new LocalPosition(5, Kind.BEFORE_GAP));
     }
 
+    /** The origin was rebuilt, and its commit has inherited no gap. The new topic starts at offset 11 of the copy. */
+    @ParameterizedTest
+    @CsvSource({"5, 5, BEFORE_GAP", "11, 14, EXACT", "-2, 14, EXACT"})
+    void commitWithoutGapsPassesNoFormerRecordAfterTheGroupsOffset(long groupOffset, long expectedOffset, Kind kind) {
+        copyNewIncarnation(recreateOrigin());
+        ConvertedCommit commit = convertCommitAfter(ORIGIN, 3, 0);
+
+        LocalPosition translation =
+                site.translate(translator -> translator.toLocal(COPY, commit.position(), commit.gaps(), groupOffset));
+
+        assertThat(translation).isEqualTo(new LocalPosition(expectedOffset, kind));
+    }
+
+    /** The committing copy of the former topic ends at offset 105. The group had left that topic here at {@code readEndOffset}. */
+    @ParameterizedTest
+    @CsvSource({"103, 6, BEFORE_GAP", "108, 9, BEFORE_GAP", "110, 16, EXACT"})
+    void shorterCopyOfAFormerTopicHoldsNoGroupThatHasReadTheRest(long readEndOffset, long expectedOffset, Kind kind) {
+        ConvertedCommit former = createOriginCommit(readEndOffset);
+        ConvertedCommit shorterEnd = createOriginCommit(105);
+        copyNewIncarnation(recreateOrigin());
+        ConvertedCommit earlier = convertCommitAfter(ORIGIN, 2, 0, former);
+        ConvertedCommit commit = convertCommitAfter(ORIGIN, 5, 0, shorterEnd);
+
+        for (ConvertedCommit other : List.of(former, earlier)) {
+            List<OriginGap> gaps = commit.gaps().stream().map(other::shortenGap).toList();
+            assertThat(translateCommit(COPY, new ConvertedCommit(commit.position(), true, gaps)))
+                    .isEqualTo(new LocalPosition(expectedOffset, kind));
+        }
+    }
+
     @Test
     void positionInAnEvictedSegmentPassesNoLostTail() {
         recorder.recordStart(createPosition(104));

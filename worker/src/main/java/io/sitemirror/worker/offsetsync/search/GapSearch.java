@@ -85,7 +85,8 @@ public final class GapSearch {
         GapSearch gapSearch = new GapSearch(search, Math.max(0, groupOffset), position);
         int segmentCount = gapSearch.countSegmentsToSearch(position);
         // Another topic between two segments of this one was lost in a restore, like a tail.
-        boolean topicStarted = false;
+        // A rebuilt origin cannot name the former topic in which the group's offset lies.
+        boolean topicStarted = groupOffset >= 0;
         for (int index = 0; index < segmentCount; index++) {
             topicStarted |= gapSearch.hasTopicId(index, position.topicId());
             if (topicStarted) {

@@ -114,7 +114,7 @@ final class TranslationSelector {
                 checkpoint.position(),
                 findUnreadGaps(position, checkpoint),
                 getGroupOffset(position, checkpoint, position.getReachedOffset()));
-local = local == null ? null : limitAfterReturn(position, checkpoint, local);
+        local = local == null ? null : limitAfterReturn(position, checkpoint, local);
         long reachedOffset = position.getReachedOffset();
         if (local == null
                 || reachedOffset < 0
@@ -129,7 +129,8 @@ local = local == null ? null : limitAfterReturn(position, checkpoint, local);
     }
 
     /** Takes back the advance into a lost tail that a checkpoint caused before the copy had found the divergence. */
-    private @Nullable LocalPosition limitAfterReturn(PositionState position, Checkpoint checkpoint, LocalPosition local) {
+    private @Nullable LocalPosition limitAfterReturn(
+            PositionState position, Checkpoint checkpoint, LocalPosition local) {
         long earlierOffset = state.recovery.originReturns.getReachedOffset(position, checkpoint.getSite());
         if (earlierOffset == position.getReachedOffset() || !state.recovery.isOriginCheckpoint(position, checkpoint)) {
             return local;
@@ -138,7 +139,11 @@ local = local == null ? null : limitAfterReturn(position, checkpoint, local);
         if (copyGaps == null || copyGaps.stream().noneMatch(OriginGap::isLostTail)) {
             return local;
         }
-        LocalPosition limited = offsets.toLocal(position.partition, checkpoint.position(), findUnreadGaps(position, checkpoint), getGroupOffset(position, checkpoint, earlierOffset));
+        LocalPosition limited = offsets.toLocal(
+                position.partition,
+                checkpoint.position(),
+                findUnreadGaps(position, checkpoint),
+                getGroupOffset(position, checkpoint, earlierOffset));
         return limited == null || limited.kind() == LocalPosition.Kind.BEFORE_GAP ? limited : local;
     }
 
@@ -147,8 +152,7 @@ local = local == null ? null : limitAfterReturn(position, checkpoint, local);
         if (checkpoint.version().kind() == CheckpointVersion.Kind.SEED) {
             return PositionState.NO_OFFSET;
         }
-        return reachedOffset == PositionState.NO_OFFSET
-                        && !state.getScope().startsAtLatest(position.group.name)
+        return reachedOffset == PositionState.NO_OFFSET && !state.getScope().startsAtLatest(position.group.name)
                 ? OffsetTranslator.NOTHING_REACHED
                 : reachedOffset;
     }
@@ -171,7 +175,16 @@ local = local == null ? null : limitAfterReturn(position, checkpoint, local);
                 .toList();
         return gaps.stream()
                 .filter(gap -> others.stream().noneMatch(other -> other.hasReadLoss(gap)))
+                .map(gap -> gap.start().equals(checkpoint.position()) ? gap : shortenGap(gap, others))
                 .toList();
+    }
+
+    private static OriginGap shortenGap(OriginGap gap, List<ConvertedCommit> others) {
+        OriginGap result = gap;
+        for (ConvertedCommit other : others) {
+            result = other.shortenGap(result);
+        }
+        return result;
     }
 
     /** A position in a lost tail has not read the records that replaced it, whatever its offset. */
