@@ -27,11 +27,13 @@ and 250 new records in one copy, repeated the 250 in the other. `failover` calle
 
 **Symptom.** A commit that arrived before the copy had found the divergence was translated into the tail, and that offset then counted as proof that the group had read so far.
 
-**Fix.** A restore implies a silence. For 30 s after one, `OriginReturns` keeps each group's offset from before the origin's first checkpoint. A divergence in that time limits the translation from that offset on.
+**Fix.** A restore implies a silence. For 30 s after one, `OriginReturns` keeps each group's offset from before the origin's first checkpoint. A divergence in that time whose replacement reuses a leader epoch limits the translation from that offset on.
 
 **Test.** `UnclampedPositionTest.commitThatOvertakesTheDivergenceOfARestoredOriginIsTakenBack`.
 
-**Cost.** One map entry per changed position for 30 s. After an unclean election in that time, a group repeats the lost records that it has read since the return.
+**Cost.** One map entry per changed position for 30 s.
+
+**Wrong guess.** The first version applied to every divergence. `LostTailIT` showed a repeat after an unclean election that followed a silence.
 
 **Open.** The offset is wrong until the divergence is found, and stays so if the shard changes its owner in between.
 `ReusedLeaderEpochTest.commitThatOvertakesTheDivergencePassesNoLostRecord` is expected to fail. Holding every position until its copy is validated was rejected on paper: it would delay all of them after each outage.

@@ -184,9 +184,9 @@ class UnclampedPositionTest extends PositionScenario {
 
     /** Harbor finds a lost tail from offset 100 on after North's commit, which was made after a restore if North was silent. */
     @ParameterizedTest
-    @CsvSource({"true, 2, 100", "true, 60, 120", "false, 2, 120"})
+    @CsvSource({"true, 2, 0, 100", "true, 2, 1, 120", "true, 60, 0, 120", "false, 2, 0, 120"})
     void commitThatOvertakesTheDivergenceOfARestoredOriginIsTakenBack(
-            boolean silent, int delaySeconds, long expectedPosition) {
+            boolean silent, int delaySeconds, int replacementEpoch, long expectedPosition) {
         if (silent) {
             north.stopSite();
             mesh.advanceSeconds(20);
@@ -200,6 +200,7 @@ class UnclampedPositionTest extends PositionScenario {
         harbor.copyGaps =
                 List.of(new OriginGap(new OriginPosition(topicId, 0, 120), new OriginPosition(topicId, 0, 100)));
         harbor.lostTailOffset = 100;
+        harbor.originLeaderEpoch = replacementEpoch;
         harbor.setEndOffset(ORIGIN, 900);
         mesh.advanceSeconds(60);
 

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -136,7 +137,21 @@ final class TranslationSelector {
             return local;
         }
         List<OriginGap> copyGaps = offsets.findGaps(position.partition);
-        if (copyGaps == null || copyGaps.stream().noneMatch(OriginGap::isLostTail)) {
+        List<OriginGap> tails = Stream.ofNullable(copyGaps)
+                .flatMap(List::stream)
+                .filter(gap -> gap.isLostTail()
+                        && gap.start().leaderEpoch() >= checkpoint.position().leaderEpoch())
+                .toList();
+        if (tails.isEmpty()) {
+            return local;
+        }
+        OriginPosition end = findCopyEnd(position, checkpoint);
+        if (end == null
+                || tails.stream()
+                        .noneMatch(tail -> end.offset() > tail.end().offset()
+                                && end.leaderEpoch() <= tail.start().leaderEpoch())) {
+            // Only a restore reuses a leader epoch, which the replacement's first record shows.
+            state.suspendPosition(position);
             return local;
         }
         LocalPosition limited = offsets.toLocal(
@@ -145,6 +160,13 @@ final class TranslationSelector {
                 findUnreadGaps(position, checkpoint),
                 getGroupOffset(position, checkpoint, earlierOffset));
         return limited == null || limited.kind() == LocalPosition.Kind.BEFORE_GAP ? limited : local;
+    }
+
+    private @Nullable OriginPosition findCopyEnd(PositionState position, Checkpoint checkpoint) {
+        LocalPosition end = offsets.toLocal(
+                position.partition,
+                new OriginPosition(checkpoint.position().topicId(), Integer.MAX_VALUE, Long.MAX_VALUE / 2));
+        return end == null ? null : offsets.toOrigin(position.partition, end.offset(), OriginPosition.UNKNOWN_EPOCH);
     }
 
     /** A first commit does not show the reset policy, so only {@code groups.latest} lets it pass records that the origin lost. */
