@@ -34,3 +34,4 @@ after the last sample, a Java client reads that far, and an unclean election rep
 was seen within 10 s of the last sample. To lose records after that sample, a replica would have to leave the in-sync set, the leader fail, and the replica be elected, all in that time.
 
 **Tests.** `StaleEpochRestartTest.commitThatPrecedesTheWorkersMetadataUpdateIsExact`, a former expected failure, and `commitInATailThatIsLostInAnOutageKeepsItsEpoch`.
+The second also passes without the 10 s limit, which `StaleLeaderEpochTest.onlyAPromptElectionEndsAnEpochWithoutAnOutage` covers.
