@@ -46,9 +46,30 @@ A deleting site that later learns of a run which began before its own last commi
 
 **Cost.** 8 bytes per update, 8 per stored block, and one more version for each position of a stopped group after a cut or takeover. A former release sends no time, and the order of arrival then decides.
 
-**Open.** A group is deleted and restarted at a cut-off site which never heard of its run at another. That run's commit then outranks the seeds of the uncommitted partitions.
-The same checkpoints arrive if the real group has moved and still runs, and a stray instance starts at the cleaned-up site. A running group's checkpoints have no time, and the seeds would
-rewind it to the log start. No fix was built. `OpenSeedBugsTest` has the expected failure.
+## Runs that end within seconds
+
+**Found by** an independent check of client histories. After a run that was shorter than the checkpoint delay, each site took the other for the last one. A deletion at the new site was undone,
+and one at the former site left it without a position. Runs on both sides of a cut that ended within 8 s had the same result.
+
+**Cause.** Times within 8 s had no order, and no order meant the order of arrival, which is wrong in exactly these histories.
+
+**Fix.** The measured clock difference includes the message's delay, so another site's time is never too early. A later local time therefore needs no margin; the opposite comparison has one of 1 s.
+A site also exports its time if another site's commit arrives within 3 s of its own last one. It waits until the group has been stopped for 8 s, instead of checking once.
+
+**Tests.** `FinalDeletionTest.deletionIsFinalAfterARunThatWasShorterThanTheCheckpointDelay` and the test after it failed before.
+
+**Cost.** Runs that end within the workers' read delay can be ordered wrongly. The other site's offsets then stay, but are not refreshed until the group commits again.
+
+## A restart during a cut
+
+A group was deleted and restarted at a cut-off site which had not heard of its run at another. That run's commit then outranked the seeds of the uncommitted partitions.
+The same checkpoints arrive if the real group has moved and still runs, and a stray instance starts at the cleaned-up site.
+
+**Fix.** If the last member leaves during an outage, the checkpoint gets its time before the link returns, and loses it when a member joins. The seed supersedes a run that had ended before the deletion.
+`FinalDeletionTest.groupThatIsDeletedAndRestartedDuringACutGetsNoOffsetOfAnUnknownRun` failed before; the test after it has the stray instance.
+
+**Open.** An `assign()` consumer does not leave. A pause looks like its end, and the seed would rewind it to the log start. A takeover within 8 s after the departure, or a departure before the outage is detected, also exports no time.
+No fix was built for these. `OpenSeedBugsTest` has the expected failure.
 
 ## One topic's offsets after a move
 

@@ -189,6 +189,83 @@ class FinalDeletionTest extends CommitScenario {
                 .containsExactly(FailoverReport.State.INEXACT);
     }
 
+    /** North's last commit reaches East after the group has already run there. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deletionIsFinalAfterARunThatWasShorterThanTheCheckpointDelay(boolean deletedAtEast) {
+        north.joinGroup(GROUP, ORIGINS);
+        commitAndWait(north, 150);
+        north.commitPosition(GROUP, "east", 7);
+        north.leaveGroup(GROUP);
+        mesh.cutLink(north, east);
+        mesh.simulation.advanceTime(Duration.ofMillis(300));
+        east.joinGroup(GROUP, ORIGINS);
+        east.commitPosition(GROUP, ORIGIN, 300);
+        east.leaveGroup(GROUP);
+        mesh.simulation.advanceTime(Duration.ofMillis(300));
+        endCut(false);
+
+        deleteGroup(deletedAtEast ? east : north);
+        mesh.advanceSeconds(10);
+
+        assertPositions(300, deletedAtEast ? -1 : 300, 300);
+        assertThat(mesh.sites)
+                .map(site -> site.fetchPosition(GROUP, "east"))
+                .containsExactly(7L, deletedAtEast ? -1L : 7L, 7L);
+    }
+
+    @Test
+    void deletionDuringACutIsFinalAfterRunsThatEndedThreeSecondsApart() {
+        mesh.isolateSite(harbor);
+        mesh.advanceSeconds(5);
+        north.joinGroup(GROUP, ORIGINS);
+        north.commitPosition(GROUP, ORIGIN, 200);
+        north.leaveGroup(GROUP);
+        mesh.advanceSeconds(3);
+        runConsumer(harbor, ORIGIN, 900);
+        deleteGroup(harbor);
+
+        endCut(false);
+
+        assertPositions(200, 200, -1);
+    }
+
+    @Test
+    void groupThatIsDeletedAndRestartedDuringACutGetsNoOffsetOfAnUnknownRun() {
+        runConsumer(harbor, ORIGIN, 150);
+        mesh.isolateSite(harbor);
+        runConsumer(east, ORIGIN, 200);
+
+        restartAtHarborAfterADeletion();
+
+        assertPositions(0, 0, -1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restartAfterADeletionDuringACutResetsNoGroupThatHasMembersElsewhere(boolean restartedThere) {
+        runConsumer(harbor, ORIGIN, 150);
+        mesh.isolateSite(harbor);
+        if (restartedThere) {
+            runConsumer(east, ORIGIN, 200);
+        }
+        east.joinGroup(GROUP, ORIGINS);
+        commitAndWait(east, 200);
+
+        restartAtHarborAfterADeletion();
+        east.leaveGroup(GROUP);
+        mesh.advanceSeconds(10);
+
+        assertPositions(200, 200, 200);
+    }
+
+    private void restartAtHarborAfterADeletion() {
+        runConsumer(harbor, ORIGIN, 300);
+        deleteGroup(harbor);
+        runConsumer(harbor, "east", 7);
+        endCut(false);
+    }
+
     private void moveTwoPartitionsToEast(boolean commitsAtEast) {
         setOffsetRetention(east);
         mesh.sites.forEach(site -> site.setPartitionCount(2));

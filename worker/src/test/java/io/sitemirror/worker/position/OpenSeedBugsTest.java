@@ -45,33 +45,14 @@ class OpenSeedBugsTest extends CommitScenario {
     }
 
     @Test
-    void groupThatIsDeletedAndRestartedDuringACutGetsNoOffsetOfAnUnknownRun() {
+    void assignGroupThatIsDeletedAndRestartedDuringACutGetsNoOffsetOfAnUnknownRun() {
         runConsumer(harbor, ORIGIN, 150);
         mesh.isolateSite(harbor);
-        runConsumer(east, ORIGIN, 200);
+        commitAndWait(east, 200);
+        mesh.advanceSeconds(13);
         runConsumer(harbor, ORIGIN, 300);
         deleteGroup(harbor);
         runConsumer(harbor, "east", 7);
-
-        mesh.restoreAll();
-        mesh.advanceSeconds(15);
-
-        expectFailure(
-                "deletion-undone",
-                "but was: 200L",
-                () -> assertThat(harbor.fetchPosition(GROUP, ORIGIN)).isEqualTo(-1));
-    }
-
-    @Test
-    void deletionDuringACutIsFinalAfterRunsThatEndedThreeSecondsApart() {
-        mesh.isolateSite(harbor);
-        mesh.advanceSeconds(5);
-        north.joinGroup(GROUP, ORIGINS);
-        north.commitPosition(GROUP, ORIGIN, 200);
-        north.leaveGroup(GROUP);
-        mesh.advanceSeconds(3);
-        runConsumer(harbor, ORIGIN, 900);
-        deleteGroup(harbor);
 
         mesh.restoreAll();
         mesh.advanceSeconds(15);

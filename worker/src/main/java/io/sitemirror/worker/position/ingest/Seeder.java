@@ -82,6 +82,7 @@ final class Seeder {
     void seedGroups(Consumer<GroupState> onSeeded) {
         Map<String, Integer> previousPartitionCounts = state.knownTopics.takePreviousPartitionCounts();
         state.presumedSeeds.queueAffectedGroups();
+        state.exportLastCommitTimes();
         if (state.groupsToSeed.isEmpty()) {
             return;
         }
@@ -92,7 +93,6 @@ final class Seeder {
         groups.forEach(group -> addPresumedSeeds(group, /* subscribed= */ false));
         groups.forEach(group ->
                 state.presumedSeeds.findExistingTopics(group).forEach(topic -> addPresumedSeeds(group, topic, 0)));
-        groups.forEach(state::exportLastCommitTime);
         groups.forEach(onSeeded);
     }
 

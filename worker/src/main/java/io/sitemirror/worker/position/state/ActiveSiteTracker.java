@@ -4,10 +4,9 @@ import io.sitemirror.worker.position.model.Checkpoint;
 import io.sitemirror.worker.position.model.CheckpointVersion;
 import io.sitemirror.worker.position.model.MergeResult;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -20,11 +19,17 @@ final class ActiveSiteTracker {
     /** A commit within this time after a site's last import may precede the loss of contact. */
     private static final long MAX_IMPORT_DELAY_MS = 3_000;
 
-    /** Two sites' times, converted to the local clock, have no order unless they differ by more. */
+    /** Two sites' times, converted to the local clock, have a certain order if they differ by more. */
     private static final long MAX_CLOCK_ERROR_MS = 8_000;
 
+    /** A longer delay of a clock sample can make a deletion final after a slightly later run here, whose offsets then stay. */
+    private static final long USUAL_MESSAGE_DELAY_MS = 1_000;
+
     private final Map<String, Long> clockOffsetsMs = new HashMap<>();
-    private final Set<GroupState> concurrentGroups = new HashSet<>();
+
+    /** The groups that may have run at another site without knowledge of their last commit here, and when that was found. */
+    private final Map<GroupState, Long> concurrentGroups = new LinkedHashMap<>();
+
     private final ShardState state;
 
     ActiveSiteTracker(ShardState state) {
@@ -49,6 +54,28 @@ final class ActiveSiteTracker {
     void recordJoin(GroupState group, long timeMs) {
         group.commitTimestampMs = Math.max(group.commitTimestampMs, timeMs);
         markLastActiveSite(group);
+        for (PositionState position : group.positions.values()) {
+            Checkpoint own = findConvertedCommit(position);
+            if (own != null && own.version().details().lastCommitTimeMs() != 0) {
+                // An idle member changes no checkpoint, so the run would still seem to have ended.
+                CheckpointVersion version =
+                        own.version().withDetails(own.version().details().withLastCommitTime(0));
+                state.setLocalCheckpoint(position, own.withVersion(state.internVersion(version)));
+            }
+        }
+    }
+
+    /** Records that the last member has left. A site that is cut off then learns of the run together with its end. */
+    void recordDeparture(GroupState group) {
+        if (state.hasSilentSite()) {
+            concurrentGroups.put(group, state.getCurrentTimeMillis());
+        }
+    }
+
+    private @Nullable Checkpoint findConvertedCommit(PositionState position) {
+        return position.hasOwnCommit() && position.getUnconvertedCommit() == null
+                ? position.findCheckpoint(state.getScope().site())
+                : null;
     }
 
     private void markLastActiveSite(GroupState group) {
@@ -73,11 +100,12 @@ final class ActiveSiteTracker {
         if (version.kind() == CheckpointVersion.Kind.COMMIT
                 && group.commitTimestampMs != 0
                 && (group.getLastCommitTimeMs() == 0
-                        || group.commitTimestampMs + MAX_IMPORT_DELAY_MS > state.getSilenceStartMs(version.site()))) {
-            concurrentGroups.add(group);
-            state.groupsToSeed.add(group);
+                        || group.commitTimestampMs + MAX_IMPORT_DELAY_MS > state.getSilenceStartMs(version.site())
+                        || (!version.passive()
+                                && group.commitTimestampMs + MAX_IMPORT_DELAY_MS > state.getCurrentTimeMillis()))) {
+            concurrentGroups.put(group, state.getCurrentTimeMillis());
         }
-        boolean endedEarlier = isAfter(
+        boolean endedEarlier = isProbablyAfter(
                 group.commitTimestampMs,
                 toLocalTime(version.site(), version.details().lastCommitTimeMs()));
         if (endedEarlier && group.laterSites.contains(version.site())) {
@@ -93,6 +121,11 @@ final class ActiveSiteTracker {
                         toLocalTime(version.site(), version.details().lastCommitTimeMs()), group.commitTimestampMs)) {
             group.laterSites = List.of();
             setLastActiveSite(group, false);
+        }
+        if (version.kind() == CheckpointVersion.Kind.COMMIT
+                && endedEarlier
+                && (previous == null || previous.version().getRun() != version.getRun())) {
+            extendRestart(position);
         }
         if (version.passive()
                 || (version.kind() == CheckpointVersion.Kind.SEED && !position.lacksRewind(version.lineage()))) {
@@ -134,8 +167,9 @@ final class ActiveSiteTracker {
 
     /** Returns whether {@code checkpoint} differs from {@code previous} by no act of the group. */
     static boolean addsOnlyCommitTime(@Nullable Checkpoint previous, Checkpoint checkpoint) {
-        return checkpoint.version().details().lastCommitTimeMs() != 0
-                && previous != null
+        return previous != null
+                && (checkpoint.version().details().lastCommitTimeMs() != 0
+                        || previous.version().details().lastCommitTimeMs() != 0)
                 && previous.version().getRun() == checkpoint.version().getRun()
                 && previous.position().equals(checkpoint.position());
     }
@@ -153,11 +187,22 @@ final class ActiveSiteTracker {
                 .orElse(0);
     }
 
-    /** Tells the other sites when the group stopped here, if one of them may have run it without knowing that. */
-    void exportLastCommitTime(GroupState group) {
-        if (!concurrentGroups.remove(group) || !isAfter(state.getCurrentTimeMillis(), group.commitTimestampMs)) {
-            return;
+    /** Tells the other sites when each group stopped here that one of them may have run without knowing that. */
+    void exportLastCommitTimes() {
+        long nowMs = state.getCurrentTimeMillis();
+        for (var entries = concurrentGroups.entrySet().iterator(); entries.hasNext(); ) {
+            Map.Entry<GroupState, Long> entry = entries.next();
+            GroupState group = entry.getKey();
+            if (isAfter(nowMs, group.commitTimestampMs)) {
+                exportLastCommitTime(group);
+                entries.remove();
+            } else if (group.commitTimestampMs > entry.getValue()) {
+                entries.remove();
+            }
         }
+    }
+
+    private void exportLastCommitTime(GroupState group) {
         for (PositionState position : group.positions.values()) {
             Checkpoint own = findCommitWithoutTime(position);
             if (own != null) {
@@ -169,9 +214,7 @@ final class ActiveSiteTracker {
 
     /** Returns the local commit if it lacks the time of the group's last commit, and no translation is going to replace it. */
     private @Nullable Checkpoint findCommitWithoutTime(PositionState position) {
-        Checkpoint own = position.hasOwnCommit() && position.getUnconvertedCommit() == null
-                ? position.findCheckpoint(state.getScope().site())
-                : null;
+        Checkpoint own = findConvertedCommit(position);
         if (own == null || own.version().details().lastCommitTimeMs() != 0) {
             return null;
         }
@@ -205,8 +248,8 @@ final class ActiveSiteTracker {
 
     private boolean mayHaveRunAfter(GroupState group, CheckpointVersion retirement) {
         long remoteTimeMs = toLocalTime(retirement.site(), retirement.details().lastCommitTimeMs());
-        return isAfter(group.commitTimestampMs, remoteTimeMs)
-                || (!isAfter(remoteTimeMs, group.commitTimestampMs)
+        return isProbablyAfter(group.commitTimestampMs, remoteTimeMs)
+                || (remoteTimeMs - USUAL_MESSAGE_DELAY_MS <= group.commitTimestampMs
                         && group.getLastCommitTimeMs() - MAX_IMPORT_DELAY_MS
                                 > state.getSilenceStartMs(retirement.site()));
     }
@@ -219,9 +262,10 @@ final class ActiveSiteTracker {
         MirrorScope.Topic topic = state.getScope().topics().get(position.partition.topic());
         if (own == null
                 || own.version().kind() != CheckpointVersion.Kind.RETIRED
-                || !isAfter(
+                // The run counter is rounded down to seconds.
+                || !isProbablyAfter(
                         own.version().details().lastCommitTimeMs(),
-                        toLocalTime(commit.site(), TimeUnit.SECONDS.toMillis(commit.getRun())))
+                        toLocalTime(commit.site(), TimeUnit.SECONDS.toMillis(commit.getRun() + 1)))
                 || topic == null
                 || !topic.originId().equals(own.position().topicId())
                 || commit.declaresConflict()
@@ -235,6 +279,34 @@ final class ActiveSiteTracker {
         }
         state.retireKnownRuns(position, own, own.version().details().lastCommitTimeMs());
         return true;
+    }
+
+    /** Lets the seed of a restarted group supersede the runs that had ended before its deletion, but were unknown then. */
+    private void extendRestart(PositionState position) {
+        RestartResolver.DeletedRun deleted = position.getDeletedRun();
+        Checkpoint seed = position.findCheckpoint(state.getScope().site());
+        if (deleted == null
+                || seed == null
+                || seed.version().kind() != CheckpointVersion.Kind.SEED
+                || seed.version().passive()
+                || position.getCommittedOffset() != PositionState.NO_OFFSET) {
+            return;
+        }
+        MergeResult merge = position.mergeVersions();
+        if (merge.getKind() == CheckpointVersion.Kind.COMMIT
+                && !merge.isIndependent()
+                && merge.winners().stream()
+                        .allMatch(commit -> continuesKnownRun(commit, seed.version())
+                                && isProbablyAfter(
+                                        deleted.endMs(),
+                                        toLocalTime(
+                                                commit.site(), commit.details().lastCommitTimeMs())))) {
+            Checkpoint superseding = state.createSupersedingCheckpoint(position, seed);
+            state.setLocalCheckpoint(
+                    position,
+                    superseding.withVersion(
+                            state.internVersion(superseding.version().toSeed(false))));
+        }
     }
 
     /** Returns false for the commit of an independent consumer, which started without an offset. */
@@ -254,6 +326,11 @@ final class ActiveSiteTracker {
     /** Returns false if {@code otherTimeMs} is 0, which means unknown. */
     static boolean isAfter(long timeMs, long otherTimeMs) {
         return otherTimeMs != 0 && timeMs - MAX_CLOCK_ERROR_MS > otherTimeMs;
+    }
+
+    /** Like {@link #isAfter} without a margin. A message's delay makes {@code remoteTimeMs} too late, never too early. */
+    private static boolean isProbablyAfter(long localTimeMs, long remoteTimeMs) {
+        return remoteTimeMs != 0 && localTimeMs > remoteTimeMs;
     }
 
     private boolean isContinuedElsewhere(PositionState position) {

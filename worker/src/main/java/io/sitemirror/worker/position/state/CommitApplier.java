@@ -243,6 +243,7 @@ public final class CommitApplier {
      * @param presumedDead whether translations have replaced the members' commits
      */
     public void applyDeparture(GroupState group, Set<String> topics, boolean presumedDead) {
+        state.activeSites.recordDeparture(group);
         List<PositionState> positions = group.positions.values().stream()
                 .filter(position -> topics.contains(position.partition.topic()))
                 .toList();

@@ -818,9 +818,9 @@ public final class ShardState {
         }
     }
 
-    /** See {@link ActiveSiteTracker#exportLastCommitTime}. */
-    public void exportLastCommitTime(GroupState group) {
-        activeSites.exportLastCommitTime(group);
+    /** See {@link ActiveSiteTracker#exportLastCommitTimes}. */
+    public void exportLastCommitTimes() {
+        activeSites.exportLastCommitTimes();
     }
 
     /** Records that the local clock is {@code offsetMs} ahead of that of {@code site}. */
