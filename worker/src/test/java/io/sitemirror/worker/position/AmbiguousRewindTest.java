@@ -10,6 +10,28 @@ class AmbiguousRewindTest extends CommitScenario {
     private static final String AMBIGUOUS = "position_rewind_ambiguous";
 
     @Test
+    void lastCommitThatIsNotConvertedYetStillCausesTheReport() {
+        commitAndWait(east, 300);
+        mesh.advanceSeconds(10);
+        mesh.isolateSite(north);
+        east.joinGroup(GROUP, ORIGINS);
+        commitAndWait(north, 200);
+        commitAndWait(north, 300);
+        mesh.restoreAll();
+        mesh.advanceSeconds(10);
+        assertThat(east.getProblemKinds()).doesNotContain("position_rewind_ambiguous");
+
+        east.commitPosition(GROUP, ORIGIN, 1_500);
+        east.leaveGroup(GROUP);
+        mesh.advanceSeconds(1);
+        east.setEndOffset(ORIGIN, 2_000);
+        mesh.advanceSeconds(5);
+
+        assertPositions(300, 300, 300);
+        assertThat(east.getProblemKinds()).contains("position_rewind_ambiguous");
+    }
+
+    @Test
     void lateCommitIsReportedAtEverySiteUntilTheGroupHasCaughtUp() {
         moveToEast();
 

@@ -5,6 +5,8 @@ import io.sitemirror.worker.runtime.Scheduler;
 
 /** Decides whether a group consumes at this site, which protects its offsets from translations. */
 public final class ActivityDetector {
+    private static final long CONVERSION_TIMEOUT_MS = 3_000;
+
     private final Scheduler clock;
     private int minMemberLeaderEpoch = -1;
 
@@ -50,7 +52,16 @@ public final class ActivityDetector {
         boolean fillsGap = position.getCommittedOffset() == PositionState.NO_OFFSET
                 && kind != CheckpointVersion.Kind.RETIRED
                 && position.getOpenCommitCount() == 0;
-        return !fillsGap && isActive(position);
+        return !fillsGap && (isActive(position) || awaitsLastConversion(position));
+    }
+
+    /** An ambiguous rewind is reported only if the further commit that it replaces has become a checkpoint. */
+    private boolean awaitsLastConversion(PositionState position) {
+        PositionState.LocalCommit commit = position.getUnconvertedCommit();
+        return commit != null
+                && Math.abs(clock.getCurrentTimeMillis() - commit.timestampMs()) < CONVERSION_TIMEOUT_MS
+                && position.getVersions().stream()
+                        .anyMatch(version -> version.details().ambiguousRewind());
     }
 
     public boolean hasMembers(PositionState position) {
