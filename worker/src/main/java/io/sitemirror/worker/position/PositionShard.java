@@ -277,11 +277,6 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
         }
     }
 
-    /** Continues the conversions between two ticks. A first commit needs three lookups in a row. */
-    void continueConversions() {
-        converter.convertWithoutSeeding(conversionNanos);
-    }
-
     /** Returns whether received checkpoints wait only for a tick. */
     boolean isBarrierReached() {
         return barrierOffset != null

@@ -147,10 +147,6 @@ final class ShardSupervisor {
                 if (task.shard.isBarrierReached()) {
                     task.runTick(refreshInterval, saturated);
                     shards.add(task.shard);
-                } else if (task.shard.isRunning() && startNanos - task.conversionNanos > LONG_TICK_NANOS) {
-                    task.conversionNanos = context.scheduler().getNanoTime();
-                    task.shard.continueConversions();
-                    shards.add(task.shard);
                 }
             }
         }
@@ -200,7 +196,6 @@ final class ShardSupervisor {
         private CheckpointUpdater updater;
         private int failureCount;
         private long notRunningNanos;
-        private long conversionNanos;
         private long continuityDeadlineNanos = Long.MIN_VALUE;
 
         Task(ShardId id) {
@@ -221,7 +216,6 @@ final class ShardSupervisor {
             shard.state.setMinOffsetLifetimeMs(minOffsetLifetimeMs);
             shard.runTick(refreshInterval, saturated);
             long nowNanos = context.scheduler().getNanoTime();
-            conversionNanos = nowNanos;
             if (failureCount < FAILURE_COUNT_FOR_PROBLEM) {
                 WriteDelay delay = shard.getLongestDelay();
                 if (nowNanos - delay.startNanos() > PROBLEM_DELAY_NANOS) {
