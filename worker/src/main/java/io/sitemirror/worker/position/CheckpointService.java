@@ -16,6 +16,7 @@ import io.sitemirror.worker.position.session.ShardId;
 import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.runtime.FaultHandler;
 import io.sitemirror.worker.runtime.ObservableValue;
+import io.sitemirror.worker.runtime.ThreadPriority;
 import io.sitemirror.worker.status.CheckpointStatus;
 import io.sitemirror.worker.status.ProblemRegistry;
 import io.sitemirror.worker.topic.RemoteTopic;
@@ -87,7 +88,7 @@ public final class CheckpointService implements AutoCloseable {
         KafkaEventLoop eventLoop = clients.startEventLoop("checkpoints");
         KafkaEventLoop commitLoop = clients.startEventLoop("offset-commits");
         for (KafkaEventLoop loop : List.of(eventLoop, commitLoop)) {
-            loop.execute(CheckpointService::raiseThreadPriority);
+            loop.execute(ThreadPriority::raiseCurrentPriority);
         }
         CheckpointService service = new CheckpointService(eventLoop, commitLoop, admin, internalTopics);
         eventLoop.execute(() -> {
@@ -147,12 +148,6 @@ public final class CheckpointService implements AutoCloseable {
         });
         eventLoop.close();
         commitLoop.close();
-    }
-
-    /** Positions overtake a backlog on the CPUs too. The JVM ignores this without the options in bin/worker.jvm-options. */
-    @SuppressWarnings("ThreadPriorityCheck")
-    private static void raiseThreadPriority() {
-        Thread.currentThread().setPriority(Thread.MAX_PRIORITY);
     }
 
     private void createTopics(PositionMirror startedMirror, int shardCount) {

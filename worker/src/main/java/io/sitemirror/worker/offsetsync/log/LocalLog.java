@@ -179,6 +179,17 @@ public final class LocalLog {
         }
     }
 
+    /** Leaves the log start unknown until a later lookup, which confirms the topic ID only of a change. */
+    public void reloadStartOffset() {
+        long knownOffset = startOffset;
+        startOffset = PENDING;
+        if (knownOffset != PENDING && !startLookupPending) {
+            startLookupPending = true;
+            startLookupNanos = reader.getNanoTime();
+            reader.pollOffset(LogReader.EARLIEST_TIMESTAMP, offset -> offset != knownOffset, this::applyStartOffset);
+        }
+    }
+
     private void applyStartOffset(long offset) {
         reader.recordConfirmedEpoch(leaderEpoch);
         startLookupPending = false;

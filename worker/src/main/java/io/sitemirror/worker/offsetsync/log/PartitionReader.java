@@ -57,6 +57,7 @@ public final class PartitionReader {
     private final TopicIdPartition partition;
     private final ProblemRegistry problems;
     private final List<Operation> operations = new ArrayList<>(0);
+    private boolean reportsProblems = true;
     private boolean problemReported;
 
     /** The epoch of the last lookup by topic ID. A broker never returns to a deleted topic, so polls of the log end need no probes. */
@@ -72,6 +73,10 @@ public final class PartitionReader {
 
     public TopicIdPartition getPartition() {
         return partition;
+    }
+
+    public void setReportsProblems(boolean reports) {
+        reportsProblems = reports;
     }
 
     public long getNanoTime() {
@@ -163,7 +168,7 @@ public final class PartitionReader {
 
     private void reportProblem(KafkaException error) {
         // A deleted topic causes metadata errors until the catalog reflects the deletion.
-        if (!(error instanceof InvalidMetadataException)) {
+        if (reportsProblems && !(error instanceof InvalidMetadataException)) {
             problemReported = true;
             problems.report(
                     PROBLEM_KIND,

@@ -20,6 +20,7 @@ import io.sitemirror.worker.offsetsync.store.SyncStore;
 import io.sitemirror.worker.offsetsync.translation.SiteTranslator;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.runtime.Scheduler;
+import io.sitemirror.worker.runtime.ThreadPriority;
 import io.sitemirror.worker.status.ProblemRegistry;
 import io.sitemirror.worker.topic.TopicCatalog;
 import io.sitemirror.worker.topic.admin.InternalTopics;
@@ -50,6 +51,7 @@ public final class OffsetSyncs implements AutoCloseable {
         this.catalog = catalog;
         this.problems = problems;
         eventLoop = clients.startEventLoop("offset-syncs");
+        eventLoop.execute(ThreadPriority::raiseCurrentPriority);
         logClients = LogClients.create(eventLoop);
         topic = new BrokerSyncTopic(eventLoop, logClients.producer(), internalTopics);
         store = new SyncStore(eventLoop, logClients.reader(), topic, catalog, problems);
@@ -92,7 +94,7 @@ public final class OffsetSyncs implements AutoCloseable {
                 new MetadataLeaderEpochs(callerLoop.getBrokerClient().getMetadata());
         EpochMonitor epochMonitor = new EpochMonitor(callerLoop, reader, leaderEpochs);
         epochMonitor.start(catalog);
-        return new SiteTranslator(
+        SiteTranslator translator = new SiteTranslator(
                 callerLoop,
                 reader,
                 leaderEpochs,
@@ -101,6 +103,8 @@ public final class OffsetSyncs implements AutoCloseable {
                 catalog,
                 new HeaderCache.Budget(MAX_CACHED_RANGE_COUNT, MAX_WINDOW_RANGE_COUNT),
                 problems);
+        translator.startPreloading();
+        return translator;
     }
 
     /** Writes the syncs of the recorders that were closed before, and stops. */

@@ -29,6 +29,8 @@ abstract sealed class PartitionTranslator implements LocalLog.Listener permits O
     /** Whether a null or clamped result was returned since the last notification. */
     private boolean resultPending;
 
+    private boolean used = true;
+
     private long expiringEndOffset;
 
     /** The conversion of {@code expiringEndOffset}. */
@@ -61,6 +63,20 @@ abstract sealed class PartitionTranslator implements LocalLog.Listener permits O
 
     /** Applies the updates that were deferred until the next query. */
     void prepareQuery() {}
+
+    final void markUnused() {
+        used = false;
+        reader.setReportsProblems(false);
+    }
+
+    /** The first query gets a log start that is as recent as that of a new translator. */
+    final void markUsed() {
+        if (!used) {
+            used = true;
+            reader.setReportsProblems(true);
+            log.reloadStartOffset();
+        }
+    }
 
     final TopicIdPartition getPartition() {
         return reader.getPartition();

@@ -38,7 +38,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
-/** Routes each call to its partition's translator, which is created on first use and removed with its topic. */
+/** Routes each call to its partition's translator, which is created at the latest on first use and removed with its topic. */
 public final class SiteTranslator implements OffsetTranslator {
     static final Duration LOG_START_REFRESH_INTERVAL = Duration.ofSeconds(5);
 
@@ -47,6 +47,9 @@ public final class SiteTranslator implements OffsetTranslator {
 
     private static final long TOPIC_CHECK_GAP_PER_PARTITION_NANOS = 50_000;
     private static final long MAX_TOPIC_CHECK_GAP_NANOS = Duration.ofSeconds(1).toNanos();
+
+    /** Each costs memory and a lookup of its log start every 5 s, even if none of this worker's groups reads it. */
+    private static final int MAX_PRELOADED_PARTITION_COUNT = 10_000;
 
     private final Scheduler scheduler;
     private final LogReader reader;
@@ -104,6 +107,14 @@ public final class SiteTranslator implements OffsetTranslator {
                     forEachTranslator(changedCopies, CopyTranslator::loadStoredMap);
                     forEachTranslator(extendedCopies, CopyTranslator::onMapExtended);
                 }));
+    }
+
+    /** Creates the translators in advance, because mass first commits or a takeover need thousands at once. */
+    public void startPreloading() {
+        catalog.subscribe(scheduler, topics -> {
+            topics.exportedTopics().forEach((name, topic) -> preloadTopic(name, topic.partitionCount()));
+            topics.remoteTopics().forEach((name, topic) -> preloadTopic(name, topic.partitionCount()));
+        });
     }
 
     @Override
@@ -305,7 +316,23 @@ public final class SiteTranslator implements OffsetTranslator {
 
     private @Nullable PartitionTranslator getTranslator(TopicPartition partition) {
         PartitionTranslator translator = translators.get(partition);
-        return translator == null ? createTranslator(partition) : translator;
+        if (translator == null) {
+            return createTranslator(partition);
+        }
+        translator.markUsed();
+        return translator;
+    }
+
+    private void preloadTopic(String topic, int partitionCount) {
+        for (int index = 0; index < partitionCount && translators.size() < MAX_PRELOADED_PARTITION_COUNT; index++) {
+            TopicPartition partition = new TopicPartition(topic, index);
+            PartitionTranslator translator = translators.containsKey(partition)
+                    ? null
+                    : createTranslator(PartitionMaps.internPartition(partition));
+            if (translator != null) {
+                translator.markUnused();
+            }
+        }
     }
 
     private @Nullable PartitionTranslator createTranslator(TopicPartition partition) {
