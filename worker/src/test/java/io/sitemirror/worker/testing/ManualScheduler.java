@@ -22,7 +22,12 @@ public final class ManualScheduler implements Scheduler {
             nowNanos = Math.max(nowNanos, timers.getNextDeadlineNanos());
             timers.runNext();
         }
-        nowNanos = endNanos;
+        nowNanos = Math.max(nowNanos, endNanos);
+    }
+
+    /** Lets the running task take {@code duration}. */
+    public void consumeTime(Duration duration) {
+        nowNanos += duration.toNanos();
     }
 
     /** Advances in steps of 5 ms until {@code condition} holds, and returns false if it does not within {@code timeout}. */
