@@ -237,3 +237,24 @@ samples and the oracles 15%.
 A fault within 10 s before a copy's deletion excused all of that site's commits; it now excuses only those from 2.5 s before the fault on.
 Any run at a site excused its missing seeds in old partitions; now only a start without an offset does. Requiring them per partition failed 5 of 4,000 seeds. In the four that were traced,
 a partition was added before the group's first commit and had no seed at the site that the group had never left, which is Kafka's own behaviour.
+
+## The false rewinds of fb9c3faa
+
+The seeds that violated `FALSE_REWIND_REPORTED` or `REPORTED_STATE` were classified by their client and final checkpoints.
+
+| Cause | State |
+|---|---|
+| A client keeps its first leader epoch, and its commits convert inexactly or not at all. This is the commonest. | See [stale leader epochs](bug-stale-epoch-after-restart.md) |
+| An idle member's compacted commit | [Reported](bug-idle-commit-becomes-reset.md) |
+| The report ended before the replay | [Fixed](bug-ambiguous-histories.md) |
+
+Further exemptions were then removed.
+
+| Exemption | Result |
+|---|---|
+| Retention keeps the last record | Removed. With every copy emptied, no further seed of 3,000 failed. |
+| The counts of `failover` are not checked | A final report of no skipped record is now checked at exit code 1 too. Other counts are not. |
+| `TranslationSimulation` judges only after 20 quiet seconds | 200 seeds are also judged after 2 s |
+| A conflict discards the bounds | 47 of 1,000 seeds fail without it. It stays; `rewindReachesASiteAtWhichTheGroupHadStartedWithoutAnOffset` and `shortOverlapOfTwoFirstStartsIsNoConflict` are expected to fail. |
+| A state loss after compaction permits a conflict | 1 of 1,000 fails without it. It stays; `compactedCommitOfAFormerSiteIsNoConflictAfterTheLossOfTheState` is expected to fail. |
+| `NO_SKIP` allows any site's highest commit | It stays; `independentJobsThatTakeTurnsKeepTheirOwnOffsets` is expected to fail. |

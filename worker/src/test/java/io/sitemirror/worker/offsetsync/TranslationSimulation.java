@@ -96,6 +96,11 @@ final class TranslationSimulation {
     }
 
     void run() {
+        run(20);
+    }
+
+    /** Checks each round {@code quietSeconds} after its last copied record. */
+    void run(int quietSeconds) {
         history.appendEntry(getLog(ORIGIN), false);
         sinkWorker = site.startWorker();
         takeOver();
@@ -118,7 +123,7 @@ final class TranslationSimulation {
             site.getSyncLog().setHealth(SimulatedLog.Health.WRITABLE);
             site.advanceSeconds(6);
             copyEntries(random.nextBoolean() ? Integer.MAX_VALUE : 1);
-            site.advanceSeconds(20);
+            site.advanceSeconds(quietSeconds);
             checkTranslations();
         }
     }

@@ -52,6 +52,13 @@ class TranslationSimulationTest {
                 .anyMatch(failure -> failure.contains("skipped record"));
     }
 
+    @Test
+    void translationsAreCorrectTwoSecondsAfterTheLastCopiedRecord() {
+        for (long seed = 0; seed < 200; seed++) {
+            new TranslationSimulation(seed).run(2);
+        }
+    }
+
     /** Reports the log end as the end of every leader epoch. */
     private static final class EpochIgnoringReader extends ForwardingLogReader {
         EpochIgnoringReader(LogReader delegate) {

@@ -306,7 +306,7 @@ final class PositionSimulation {
         advanceSeconds(3);
         target.getLogs().forEach((partition, log) -> {
             if (!partition.site().equals(target.name)) {
-                log.log.deleteRecordsBefore(log.toOffset(Math.max(0, log.getEndIndex() - random.nextInt(1, 6))));
+                log.log.deleteRecordsBefore(log.toOffset(Math.max(0, log.getEndIndex() - random.nextInt(6))));
                 mesh.traceEvent("{}: {} starts at record {}", target, log.partition, log.getStartIndex());
             }
         });

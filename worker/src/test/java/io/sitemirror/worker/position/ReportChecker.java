@@ -1,9 +1,11 @@
 package io.sitemirror.worker.position;
 
 import io.sitemirror.client.OriginPartition;
+import io.sitemirror.worker.position.query.FailoverReport;
 import io.sitemirror.worker.proto.GroupSummary;
 import io.sitemirror.worker.status.CheckpointStatus;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -54,7 +56,10 @@ record ReportChecker(SimulatedGroup group, CopyingMesh mesh, FaultInjector fault
 
     /** Runs {@code failover} for a group that has no consumer at {@code target}, and checks its exit code. */
     void checkFailover(CopyingSite target, Duration timeout, boolean faultsEnded) {
-        boolean succeeded = new SimulatedCommands(mesh).runFailover(target, group.name, timeout);
+        List<FailoverReport.Group> reports = new ArrayList<>();
+        boolean succeeded = new SimulatedCommands(
+                        mesh, new SimulatedCommands(mesh).onReport().andThen(report -> reports.addAll(report.groups())))
+                .runFailover(target, group.name, timeout);
         mesh.traceEvent("{}: failover of {} exits with {}", target, group.name, succeeded ? 0 : 1);
         // A consumer waits for an open translation, if that completes.
         for (int step = 0; step < 20 && !target.coordinator.isStable(group.name); step++) {
@@ -68,6 +73,10 @@ record ReportChecker(SimulatedGroup group, CopyingMesh mesh, FaultInjector fault
         if (succeeded) {
             group.checker.markAllCommitsDue(target);
             partitions.forEach(partition -> checkPlannedStart(target, partition));
+        } else if (faultsEnded
+                && !reports.isEmpty()
+                && Long.valueOf(0).equals(reports.get(reports.size() - 1).skippedRecordCount())) {
+            partitions.forEach(partition -> checkNoSkippedRecord(target, partition));
         }
         if (faultsEnded && partitions.stream().allMatch(partition -> isAtLastCommit(target, partition))) {
             results.checkCondition(
@@ -121,6 +130,15 @@ record ReportChecker(SimulatedGroup group, CopyingMesh mesh, FaultInjector fault
                 position >= minPosition && position <= maxPosition,
                 () -> group.checker.describePosition(target, partition, position) + ", expected " + minPosition + " to "
                         + maxPosition);
+    }
+
+    private void checkNoSkippedRecord(CopyingSite target, OriginPartition partition) {
+        int position = findStartPosition(target, partition);
+        results.checkCondition(
+                Oracle.REPORTED_STATE,
+                position <= group.checker.getHistory(partition).getProcessedEnd(),
+                () -> group.checker.describePosition(target, partition, position)
+                        + ", and failover counts no skipped record");
     }
 
     private boolean isAtLastCommit(CopyingSite site, OriginPartition partition) {
