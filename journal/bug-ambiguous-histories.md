@@ -1,6 +1,6 @@
 # Histories that Kafka's log cannot tell from harmless ones
 
-**Found by** the independent tests of positions and promises, and by the simulation. All are open. `OpenPositionBugsTest` has a test for each row.
+**Found by** the independent tests of positions and promises, and by the simulation. All are unavoidable. `OpenPositionBugsTest` has a test for each row.
 
 Each row has a twin that leaves the same records in `__consumer_offsets` and needs the opposite result. No fix was built unless the row says so.
 

@@ -1,6 +1,6 @@
 # Two rare histories give a wrong position
 
-One is open. **Found by** [100,000 seeds of the position simulation](position-simulation.md) at fbf51744. No fix of the first was built, and `OpenTakeoverBugsTest` has it.
+One is open. **Found by** [100,000 seeds of the position simulation](position-simulation.md) at fbf51744. No fix of the first was kept, and `OpenTakeoverBugsTest` has it.
 
 | History | Cause | Fix considered |
 |---|---|---|
@@ -14,3 +14,10 @@ The first import now removes from that gap what its site has read since, in the 
 
 The other sites still fell back until that import, and a change of timing made seed 202 of the default simulation fail so. A commit that would get a new gap now waits for the import, or 6 s for a silent site.
 Until that import, the other sites are still lowered; `OpenTakeoverBugsTest` has that. Withholding the export was not tried.
+
+## Two attempts that were not kept
+
+| Bug | Attempt | Result |
+|---|---|---|
+| The recreated copy | A transaction with a first offset confirms its topic after the append, and aborts if the ID has changed | The expected failure passed, and no other scripted test failed. But each such transaction stays open for a metadata update, which is paced at 0.2 to 1 s. That delays every first position, whose absence makes `latest` skip, and blocks the other groups in it. Of 3,000 seeds, 3 failed instead of 1, which is no significant difference. It was not measured on real brokers. |
+| The gap before the first import | A target lifts a rewind's gap if a commit from before that site's rewind has read it | The expected failure passed. A group that rewound to 10, was raised to 20 and rewound again then skipped 10 records at a site that held them. The gap would have to be marked as provisional. |

@@ -12,3 +12,6 @@
 
 **What remains.** No fix is possible once compaction has removed the commit, which that class has as an expected failure. From reading, it is also lost if it is the group's first offset in that partition at its site,
 if the successor must reread the whole log, or if the copy is not created again under that successor.
+
+Both listed cases have a twin with the same records. A compacted commit equals a group that never made it. A first offset and its tombstone also result if the topic is recreated, committed in and deleted again,
+because the first deletion has no offset to remove; that commit would skip records of the copied incarnation.

@@ -61,6 +61,22 @@ class RemovedCommitTest extends CommitScenario {
                 () -> assertThat(fetchIndex(copyingMesh.getSite(ORIGIN))).isEqualTo(6));
     }
 
+    @Test
+    void firstCommitInADeletedTopicReachesItsCopies() {
+        north.killWorkers();
+        north.commitPosition("other", ORIGIN, 20);
+        north.coordinator.commitOffset("other", north.getPartition(ORIGIN), null);
+        north.catalog.set(new TopicCatalog(true, Map.of(), north.catalog.get().remoteTopics(), Map.of()));
+
+        north.restoreWorkers();
+        mesh.advanceSeconds(10);
+
+        KnownBug.expectFailure(
+                "unread-commits-lost-with-topic",
+                "but was: -1L",
+                () -> assertThat(east.fetchPosition("other", ORIGIN)).isEqualTo(20));
+    }
+
     private void commitAndDeleteCopy(int index) {
         copyingMesh.getSite(ORIGIN).addPartition(PARTITION.topic());
         copyingMesh.advanceSeconds(50);
