@@ -70,4 +70,4 @@ A site that has not heard of the rewind still raises the offset by advancing whi
 | History | Result | Twin |
 |---|---|---|
 | A site's commits are compacted too, and the group has moved on | A false conflict | An independent consumer started there without an offset. Both leave one commit and no state, and without the conflict that consumer would skip. |
-| An origin's leader changed between the restored commit and the backup | The group repeats from that change | The leader changed after the backup, and again at the restore. The later epoch then has other records at the same offsets. |
+| An origin's leader changed between the restored commit and the backup | The group repeats from that change | The leader changed after the backup, and again at the restore. The later epoch then has other records at the same offsets. A comparison with a copy would show that, and was not attempted. |

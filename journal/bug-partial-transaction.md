@@ -1,6 +1,6 @@
 # A copy can hold a part of a transaction
 
-Unavoidable; no fix was attempted. Found by reading the documents, which promise atomicity only per partition.
+Open; no fix was attempted. Found by reading the documents, which promise atomicity only per partition.
 If a site goes dark, the copies of one transaction's partitions can end before and after it. The rest arrives when the site returns.
 
 Partition 0 has a committed record, partition 1's leader fails, and the whole site fails a minute later.
