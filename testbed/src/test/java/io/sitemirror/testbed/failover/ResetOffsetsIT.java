@@ -94,7 +94,7 @@ class ResetOffsetsIT extends NorthTopicFixture {
     }
 
     @Test
-    void refusesTheEndOfACopyThatNoLongerFollowsItsOrigin() throws Exception {
+    void refusesBothEndsOfACopyThatNoLongerFollowsItsOrigin() throws Exception {
         topic.awaitLog(EAST, LAST_VALUE);
         topic.getAdmin(NORTH).deleteTopics(List.of(topic.name)).all().get();
         // The origin's list of topics is ordered, so the later topic's copy follows the deletion.
@@ -106,6 +106,13 @@ class ResetOffsetsIT extends NorthTopicFixture {
         resetOffsets(EAST, Instant.now(), 1);
         assertThat(group.fetchCommit(EAST)).isNull();
         resetOffsets(EAST, Instant.now(), 0, "--allow-incomplete");
+
+        resetOffsets(EAST, Instant.EPOCH, 0, "--allow-active");
+        topic.getAdmin(EAST)
+                .deleteRecords(Map.of(topic.getPartition(EAST), RecordsToDelete.beforeOffset(20)))
+                .all()
+                .get();
+        resetOffsets(EAST, Instant.EPOCH, 1, "--allow-active");
     }
 
     @Test

@@ -33,6 +33,7 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -107,10 +108,9 @@ final class ResetOffsetsCommand implements Callable<Integer> {
                     .distinct()
                     .flatMap(topic -> listPartitions(consumer, topic))
                     .toList();
-            Map<TopicPartition, Long> offsets = findOffsets(site, consumer, partitions);
-            if (!allowIncomplete) {
-                checkCopyStarts(site, consumer, offsets);
-            }
+            Set<TopicPartition> checkedCopies = allowIncomplete ? Set.of() : findCopies(site, partitions);
+            Map<TopicPartition, Long> offsets = findOffsets(site, consumer, partitions, checkedCopies);
+            checkCopyStarts(site, consumer, offsets, checkedCopies);
             if (execute) {
                 if (!allowActive && site.config().groups().isIncluded(group)) {
                     waitUntilGroupStops(site);
@@ -170,7 +170,10 @@ final class ResetOffsetsCommand implements Callable<Integer> {
 
     /** The end of a copy stands for the time only if the origin has no earlier record that is yet to arrive. */
     private Map<TopicPartition, Long> findOffsets(
-            LocalSite site, KafkaConsumer<byte[], byte[]> consumer, List<TopicPartition> partitions)
+            LocalSite site,
+            KafkaConsumer<byte[], byte[]> consumer,
+            List<TopicPartition> partitions,
+            Set<TopicPartition> checkedCopies)
             throws IOException, InterruptedException {
         long timestampMs = time.toInstant().toEpochMilli();
         Map<TopicPartition, Long> endOffsets = consumer.endOffsets(partitions);
@@ -178,9 +181,9 @@ final class ResetOffsetsCommand implements Callable<Integer> {
         List<TopicPartition> endedCopies = partitions.stream()
                 .filter(partition ->
                         requireNonNull(offsets.get(partition)) >= requireNonNull(endOffsets.get(partition)))
-                .filter(partition -> isCopy(site, partition))
+                .filter(checkedCopies::contains)
                 .toList();
-        if (allowIncomplete || endedCopies.isEmpty()) {
+        if (endedCopies.isEmpty()) {
             return offsets;
         }
         try (WorkerClient workers = new WorkerClient(site)) {
@@ -208,17 +211,25 @@ final class ResetOffsetsCommand implements Callable<Integer> {
         return TimestampSearch.findOffsets(consumer, partitions, timestampMs);
     }
 
-    private static boolean isCopy(LocalSite site, TopicPartition partition) {
-        return site.getOtherSites().stream()
-                .anyMatch(origin -> partition.topic().startsWith(origin + "."));
+    /** Only the catalog knows the copies of a removed site, and it lacks those that are not adopted yet. */
+    private static Set<TopicPartition> findCopies(LocalSite site, List<TopicPartition> partitions) throws IOException {
+        Set<String> copyNames = site.readCatalog().remoteTopics().keySet();
+        return partitions.stream()
+                .filter(partition -> copyNames.contains(partition.topic())
+                        || site.getOtherSites().stream()
+                                .anyMatch(origin -> partition.topic().startsWith(origin + ".")))
+                .collect(Collectors.toSet());
     }
 
     /** All sites follow a reset, so one to the start of a copy would skip the earlier records that they hold. */
     private void checkCopyStarts(
-            LocalSite site, KafkaConsumer<byte[], byte[]> consumer, Map<TopicPartition, Long> offsets)
+            LocalSite site,
+            KafkaConsumer<byte[], byte[]> consumer,
+            Map<TopicPartition, Long> offsets,
+            Set<TopicPartition> checkedCopies)
             throws IOException {
         Map<TopicPartition, Long> copyOffsets = new HashMap<>(offsets);
-        copyOffsets.keySet().removeIf(partition -> !isCopy(site, partition));
+        copyOffsets.keySet().retainAll(checkedCopies);
         CopyStartCheck check = CopyStartCheck.readFirstRecords(consumer, copyOffsets);
         Set<String> names = check.firstHeaders().keySet().stream()
                 .map(TopicPartition::topic)
@@ -229,7 +240,8 @@ final class ResetOffsetsCommand implements Callable<Integer> {
         try (WorkerClient workers = new WorkerClient(site)) {
             CopyVerifier.Origin connection = connectToOrigins(site, workers);
             for (RemoteTopic copy : site.readCatalog().remoteTopics().values()) {
-                if (copy.exported() && names.contains(copy.name())) {
+                if (names.contains(copy.name())) {
+                    requireOrigin(copy.name(), copy);
                     check.checkCopy(copy, connection, time.toInstant().toEpochMilli());
                 }
             }
@@ -255,10 +267,7 @@ final class ResetOffsetsCommand implements Callable<Integer> {
         Map<String, List<TopicPartition>> origins = new TreeMap<>();
         for (TopicPartition partition : copyPartitions) {
             String name = partition.topic();
-            RemoteTopic copy = catalog.remoteTopics().get(name);
-            if (copy == null || !copy.exported()) {
-                throw new IOException("Topic " + name + " does not follow an origin, so it may lack earlier records.");
-            }
+            RemoteTopic copy = requireOrigin(name, catalog.remoteTopics().get(name));
             List<TopicPartition> originPartitions =
                     origins.computeIfAbsent(copy.origin().site(), unused -> new ArrayList<>());
             // A recreated origin can have fewer partitions than its copy.
@@ -267,6 +276,13 @@ final class ResetOffsetsCommand implements Callable<Integer> {
             }
         }
         return origins;
+    }
+
+    private static RemoteTopic requireOrigin(String name, @Nullable RemoteTopic copy) throws IOException {
+        if (copy == null || !copy.exported()) {
+            throw new IOException("Topic " + name + " does not follow an origin, so it may lack earlier records.");
+        }
+        return copy;
     }
 
     /** Brokers refuse only a group with local members. Any other running consumer would override the reset. */
