@@ -10,12 +10,14 @@ import org.jspecify.annotations.Nullable;
 /** Decides whether groups can move to a site with few repeats; see {@code journal/readiness.md}. */
 public final class Readiness {
     public static final String REJECTED_GROUP_PROBLEM = "position_commit_rejected";
+    public static final String WITHHELD_GROUP_PROBLEM = "position_withheld";
     public static final String AMBIGUOUS_REWIND_PROBLEM = "position_rewind_ambiguous";
 
-    /** What a caller may choose not to wait for, while it affects only a minority. */
+    /** What a caller may choose not to wait for. */
     public enum Condition {
         STALLED,
-        REJECTED
+        REJECTED,
+        WITHHELD
     }
 
     /** The time without progress after which a site counts as dark, and a partition as stalled. */
@@ -34,6 +36,7 @@ public final class Readiness {
         this.acceptedConditions = acceptedConditions;
         checkWorkers(status.workers());
         checkRejectedGroups(status);
+        checkWithheldGroups(status);
         checkAmbiguousRewinds(status);
         List<String> excludedSites = new ArrayList<>(ignoredSites);
         boolean isolated = isIsolated(status);
@@ -136,6 +139,16 @@ public final class Readiness {
             } else {
                 failures.add(reason);
             }
+        }
+    }
+
+    private void checkWithheldGroups(SiteStatus status) {
+        int groupCount = status.problemCounts().getOrDefault(WITHHELD_GROUP_PROBLEM, 0);
+        if (groupCount > 0) {
+            addCondition(
+                    Condition.WITHHELD,
+                    "Open transactions withhold the positions of " + groupCount
+                            + " groups, which `sitemirror status` names.");
         }
     }
 

@@ -91,6 +91,19 @@ class ReadinessTest {
     }
 
     @Test
+    void waitsForWithheldGroupsUnlessTheyAreAccepted() {
+        SiteStatus status =
+                aggregateSamples(Map.of("position_withheld", 1), createSample(new CatchUpStatus(0, 60_000, 0), 500, 1));
+
+        assertThat(new Readiness(status, List.of(), Set.of()).getFailures())
+                .singleElement()
+                .asString()
+                .contains("accept=withheld");
+        assertThat(new Readiness(status, List.of(), Set.of(Readiness.Condition.WITHHELD)).getFailures())
+                .isEmpty();
+    }
+
+    @Test
     void waitsForRejectedGroupsUnlessTheyAreAnAcceptedMinority() {
         WorkerSample sample = createSample(new CatchUpStatus(0, 60_000, 0), 500, 1);
         SiteStatus minority = aggregateSamples(Map.of("position_commit_rejected", 2), sample);

@@ -280,6 +280,7 @@ public final class TranslationPlanner {
                 deferredPositions.add(position);
             }
             summary.setState(position, TranslationState.ACTIVE, source, merge);
+            summary.setWithheld(position, !activity.hasRunningClient(position) && lacksTranslation(position, source));
         } else {
             replayCheck.accept(position);
             Write write = state.confirmTopic(position, offsets) && !position.needsReplayCheck()
@@ -293,6 +294,12 @@ public final class TranslationPlanner {
             summary.setState(position, TranslationState.PENDING, source, merge);
         }
         return null;
+    }
+
+    private boolean lacksTranslation(PositionState position, String source) {
+        LocalPosition local =
+                selector.findLocalPosition(position, Objects.requireNonNull(position.findCheckpoint(source)));
+        return local == null || local.offset() != position.getCommittedOffset();
     }
 
     private @Nullable Write omitRejectedMetadata(@Nullable Write write) {

@@ -24,9 +24,13 @@ public final class ActivityDetector {
 
     /** Returns whether the group reads the partition at this site. */
     public boolean isActive(PositionState position) {
+        return position.getOpenCommitCount() > 0 || hasRunningClient(position);
+    }
+
+    /** Returns whether the group has members or commits here, apart from an open transaction. */
+    public boolean hasRunningClient(PositionState position) {
         long nowMs = clock.getCurrentTimeMillis();
         return hasMembers(position)
-                || position.getOpenCommitCount() > 0
                 || position.getHistory().hasRecentCommit(nowMs)
                 || (position.hasOwnCommit()
                         && !isPresumedDead(position)

@@ -22,6 +22,7 @@ public final class ShardSummary {
     private static final String CONFLICT = "position_conflict";
     private static final String RAISED = "position_below_log_start";
     private static final String REJECTED = Readiness.REJECTED_GROUP_PROBLEM;
+    private static final String WITHHELD = Readiness.WITHHELD_GROUP_PROBLEM;
     private static final String OVERRIDDEN = "position_rewind_overridden";
     private static final String REPLAY_UNCONFIRMED = "position_replay_unconfirmed";
     private static final String AMBIGUOUS_REWIND = Readiness.AMBIGUOUS_REWIND_PROBLEM;
@@ -55,6 +56,7 @@ public final class ShardSummary {
     private final Map<String, SourceFigures> sources = new HashMap<>();
     private final Map<String, Map<GroupState, Integer>> problemGroups = new HashMap<>();
     private final Set<PositionState> ambiguousPositions = new HashSet<>();
+    private final Set<PositionState> withheldPositions = new HashSet<>();
     private final ProblemRegistry problems;
     private final ToLongFunction<String> translatedNanos;
 
@@ -108,6 +110,19 @@ public final class ShardSummary {
                         position,
                         figures.pendingSinceNanos.getOrDefault(position, translatedNanos.applyAsLong(version.site())));
             }
+        }
+    }
+
+    /** Records whether only an application's open transaction keeps an active position from its translation. */
+    public void setWithheld(PositionState position, boolean withheld) {
+        boolean wasWithheld = withheld ? !withheldPositions.add(position) : withheldPositions.remove(position);
+        if (countProblem(WITHHELD, position.group, wasWithheld, withheld)) {
+            problems.report(
+                    WITHHELD,
+                    position.group.name,
+                    "An application's open transaction holds the group's offset in " + position.partition
+                            + ", so its position at " + position.getSource() + " is not translated.",
+                    "Start the group here only after that transaction has ended or reached its transaction.timeout.ms.");
         }
     }
 
@@ -197,6 +212,9 @@ public final class ShardSummary {
         boolean sameSource = source.equals(position.getSource());
         if (state == previous && sameSource && state != TranslationState.PENDING) {
             return;
+        }
+        if (previous == TranslationState.ACTIVE && state != previous) {
+            setWithheld(position, false);
         }
         SourceFigures previousFigures = getFigures(position.getSource());
         SourceFigures figures = getFigures(source);
