@@ -151,7 +151,7 @@ final class FailoverCommand implements Callable<Integer> {
                     "Check the flow with 'sitemirror status'.");
             printTopics(
                     group,
-                    "only its source still has unread records of the deleted",
+                    "only its source still has unread records of the deleted or truncated",
                     group.unfinishedDeletedTopics(),
                     "Let it read them there first, or start it here without them.");
             printTopics(

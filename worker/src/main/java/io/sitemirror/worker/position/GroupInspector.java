@@ -69,6 +69,9 @@ final class GroupInspector {
             }
             if (subscription.isReadHere(position.partition.topic())) {
                 addFormerTopicEnd(position, targetName, true, summary);
+                if (hasUnreadLostTail(position, summary)) {
+                    summary.addUnreadLostTailTopics(targetName);
+                }
             }
             int partitionCount = topics.getOriginPartitionCount(position.partition.topic());
             if (position.partition.partition() < partitionCount) {
@@ -179,6 +182,15 @@ final class GroupInspector {
                 .build();
     }
 
+    private boolean hasUnreadLostTail(PositionState position, GroupSummary.Builder summary) {
+        Checkpoint checkpoint = position.findCheckpoint(position.getSource());
+        return checkpoint != null
+                && scope.includesPartition(position.partition)
+                && resolveLookup(
+                        logs.hasLostTailAfter(position.partition, position.getCommittedOffset(), checkpoint.position()),
+                        summary);
+    }
+
     private boolean hasUnreadRecords(PositionState position, GroupSummary.Builder summary) {
         Checkpoint checkpoint = position.findCheckpoint(position.getSource());
         return checkpoint != null
@@ -248,9 +260,7 @@ final class GroupInspector {
             if (topics.isDeletedAtSource() || (current != null && isBehindCurrentCommit(position, current))) {
                 summary.setInexact(true);
             }
-            if (isTranslationWithheld(position)) {
-                summary.setWithheldPositionCount(summary.getWithheldPositionCount() + 1);
-            }
+            inspectActivePosition(position, summary);
             if (described.getState().equals(TranslationState.RAISED.name())) {
                 raisedPositions.add(described);
             }
@@ -261,7 +271,9 @@ final class GroupInspector {
         sources.removeAll(Set.of("", scope.site()));
         // No other site describes a group of which it exports nothing to this one.
         if (!scope.exportsGroup(group, scope.site())
-                && group.positions.keySet().stream().anyMatch(scope::includesPartition)) {
+                && group.positions.keySet().stream()
+                        .anyMatch(partition -> scope.includesPartition(partition)
+                                || scope.excludedTopics().contains(partition.topic()))) {
             summary.setPartlyMirrored(true);
         }
         return summary.setDeletedRecordCount(countDeletedRecords(raisedPositions))
@@ -366,18 +378,31 @@ final class GroupInspector {
                                         > selected.position().offset());
     }
 
-    private boolean isTranslationWithheld(PositionState position) {
+    /** A group's further instances get the answer of its first one, unless its activity withholds another offset. */
+    private void inspectActivePosition(PositionState position, GroupSummary.Builder summary) {
         Checkpoint checkpoint = position.findCheckpoint(position.getSource());
         if (position.getTranslationState() != TranslationState.ACTIVE
                 || checkpoint == null
                 || checkpoint.version().kind() != CheckpointVersion.Kind.COMMIT) {
-            return false;
+            return;
         }
         LocalPosition translation = offsets.toLocal(
                 position.partition,
                 checkpoint.position(),
                 checkpoint.version().details().gaps());
-        return !isExactlyAt(translation, position.getCommittedOffset());
+        Optional<Boolean> committed = Optional.ofNullable(translation)
+                .flatMap(local -> logs.isSameRecord(position.partition, position.getCommittedOffset(), local.offset()));
+        if (!resolveLookup(committed, summary) || translation == null) {
+            summary.setWithheldPositionCount(summary.getWithheldPositionCount() + 1);
+        } else if (translation.isBeyondCopy()) {
+            if (!summary.getActiveClampedTopicsList().contains(position.partition.topic())) {
+                summary.addActiveClampedTopics(position.partition.topic());
+            }
+        } else if (translation.kind() == LocalPosition.Kind.RAISED) {
+            summary.setBelowLogStart(true);
+        } else if (translation.kind() != LocalPosition.Kind.EXACT) {
+            summary.setGapAhead(true);
+        }
     }
 
     private static boolean isExactlyAt(@Nullable LocalPosition translation, long offset) {

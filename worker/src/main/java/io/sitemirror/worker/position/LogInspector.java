@@ -3,7 +3,9 @@ package io.sitemirror.worker.position;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.offsetsync.ConvertedCommit;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
+import io.sitemirror.worker.offsetsync.OriginGap;
 import io.sitemirror.worker.position.state.MirrorScope;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import org.apache.kafka.common.TopicPartition;
@@ -34,6 +36,35 @@ record LogInspector(MirrorScope scope, OffsetTranslator offsets) {
                 .flatMap(end -> end.gaps() == null || end.gaps().isEmpty()
                         ? Optional.of(false)
                         : convertOffset(partition, offset).map(start -> !Objects.equals(start.gaps(), end.gaps())));
+    }
+
+    /** Returns whether a copy holds records that its origin has lost, from {@code offset} or, if that is -1, {@code position}. */
+    Optional<Boolean> hasLostTailAfter(TopicPartition partition, long offset, OriginPosition position) {
+        List<OriginGap> gaps = scope.isOrigin(partition) ? List.of() : offsets.findGaps(partition);
+        if (gaps == null) {
+            return Optional.empty();
+        }
+        List<OriginGap> lostTails = gaps.stream().filter(OriginGap::isLostTail).toList();
+        if (lostTails.isEmpty()) {
+            return Optional.of(false);
+        }
+        return (offset < 0 ? convertPosition(partition, position) : convertOffset(partition, offset))
+                .map(start -> lostTails.stream()
+                        .filter(gap -> start.gaps() == null || !start.gaps().contains(gap))
+                        .anyMatch(gap ->
+                                gap.start().topicId().equals(start.position().topicId())
+                                        && gap.start().offset()
+                                                > start.position().offset()));
+    }
+
+    /** Returns whether consumers at both offsets receive the same record next. A takeover appends a marker to a copy. */
+    Optional<Boolean> isSameRecord(TopicPartition partition, long offset, long otherOffset) {
+        if (offset == otherOffset || offset < 0 || scope.isOrigin(partition)) {
+            return Optional.of(offset == otherOffset);
+        }
+        Optional<ConvertedCommit> other = convertOffset(partition, otherOffset);
+        return convertOffset(partition, offset)
+                .flatMap(first -> other.map(second -> first.exact() && first.equals(second)));
     }
 
     Optional<ConvertedCommit> convertCopyEnd(TopicPartition partition) {

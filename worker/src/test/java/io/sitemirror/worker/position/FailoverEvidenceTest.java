@@ -99,6 +99,19 @@ class FailoverEvidenceTest extends PositionScenario {
         assertThat(group.unfinishedDeletedTopics()).isEqualTo(skips ? List.of("north.orders") : List.of());
     }
 
+    @ParameterizedTest
+    @CsvSource({"400, WOULD_SKIP", "900, READY"})
+    void sitesWithoutALostTailWouldSkipItsUnreadRecords(long position, State expected) {
+        runReader(east, position);
+        Uuid topicId =
+                east.catalog.get().remoteTopics().get("north.orders").origin().topicId();
+        east.copyGaps =
+                List.of(new OriginGap(new OriginPosition(topicId, 0, 900), new OriginPosition(topicId, 0, 500)));
+
+        assertThat(runFailover(north, null).state()).isEqualTo(expected);
+        assertThat(runFailover(harbor, null).state()).isEqualTo(expected);
+    }
+
     @Test
     void waitsUntilTheTargetKnowsThatAnUnfinishedTopicIsDeleted() {
         runReader(east, 400);
@@ -404,6 +417,18 @@ class FailoverEvidenceTest extends PositionScenario {
         north.commitPosition(READER, ORIGIN, 900);
         north.leaveGroup(READER);
         assertThat(runFailover(east, null).state()).isEqualTo(State.PARTLY_MIRRORED);
+    }
+
+    @Test
+    void groupOfAnExcludedTopicIsPartlyMirroredAtItsOrigin() {
+        north.commitPosition(READER, ORIGIN, 200);
+        mesh.advanceSeconds(15);
+        north.catalog.set(new TopicCatalog(true, Map.of(), Map.of(), Map.of("orders", "excluded")));
+        mesh.isolateSite(east);
+        east.commitPosition(READER, ORIGIN, 100);
+        mesh.advanceSeconds(15);
+
+        assertThat(runFailover(north, "east").state()).isEqualTo(State.PARTLY_MIRRORED);
     }
 
     @Test

@@ -4,9 +4,7 @@ import static io.sitemirror.testing.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginPartition;
-import io.sitemirror.worker.position.query.FailoverRun;
 import io.sitemirror.worker.position.session.ShardId;
-import io.sitemirror.worker.proto.PositionsResponse;
 import io.sitemirror.worker.testing.SimulatedLog;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -133,22 +131,6 @@ class OpenTakeoverBugsTest {
                 SLUG,
                 "but was: 10",
                 () -> assertThat(fetchIndex(mesh.getSite("harbor"))).isEqualTo(35));
-    }
-
-    /** The target has answered no earlier query of the command, so its cached log start has not been refreshed. */
-    @Test
-    void lateFirstAnswerToFailoverSeesARecentDeletion() {
-        NumberedLog copy = east.findLog(PARTITION);
-        copy.log.deleteRecordsBefore(copy.toOffset(20));
-        FailoverRun run = new FailoverRun(GROUP, east.name, null);
-
-        PositionsResponse response = new SimulatedCommands(mesh).sendRequest(east, run.createRequest());
-        boolean ready = run.applyResponse(response, 500, 5_000).isReady();
-
-        expectFailure(
-                "untraced-wrong-reports",
-                "group is ready",
-                () -> assertThat(ready).as("group is ready").isFalse());
     }
 
     private static int fetchIndex(CopyingSite site) {

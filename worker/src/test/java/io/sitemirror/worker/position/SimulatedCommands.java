@@ -50,10 +50,16 @@ record SimulatedCommands(AbstractMesh<?> mesh, Consumer<FailoverReport> onReport
 
         while (mesh.simulation.getCurrentTimeMillis() - startMs < timeout.toMillis()) {
             long queryMs = mesh.simulation.getCurrentTimeMillis();
+            long elapsedMs = queryMs - startMs;
             PositionsResponse response = sendRequest(target, run.createRequest());
+            if (run.needsSecondQuery(response)) {
+                mesh.simulation.advanceTime(Duration.ofMillis(500));
+                queryMs = mesh.simulation.getCurrentTimeMillis();
+                response = sendRequest(target, run.createRequest());
+            }
             if (response.getCompleteSitesList().contains(target.name)) {
-                FailoverReport report = run.applyResponse(
-                        response, mesh.simulation.getCurrentTimeMillis() - queryMs, queryMs - startMs);
+                FailoverReport report =
+                        run.applyResponse(response, mesh.simulation.getCurrentTimeMillis() - queryMs, elapsedMs);
                 onReport.accept(report);
                 if (!run.hasPendingGroups()) {
                     return report.isReady();

@@ -68,7 +68,9 @@ public record FailoverAssessment(
                         || sourceEnds.stream()
                                 .anyMatch(end -> end.getTopic().equals(topic)
                                         && mayEndBefore(targetEnds.get(getPartition(end)), end)));
-        List<String> unfinishedTopics = Stream.concat(deletedTopics, findShorterFormerTopics(reported, remotes))
+        List<String> unfinishedTopics = Stream.of(
+                        deletedTopics, findShorterFormerTopics(reported, remotes), findLostTails(reported, remotes))
+                .flatMap(Function.identity())
                 .distinct()
                 .sorted()
                 .toList();
@@ -81,6 +83,7 @@ public record FailoverAssessment(
                                 .noneMatch(summary ->
                                         summary.getMirroredTopicsOrDefault(end.getTopic(), 0) > end.getPartition()));
         GroupSummary local = removeDeletedTopics(reported, summaries)
+                .setWithheldPositionCount(reported.getWithheldPositionCount() + countAdvancingClamps(reported))
                 .addAllUnfinishedDeletedTopics(unfinishedTopics)
                 .addAllTopicsOutsideTopology(mergeTopics(remotes, GroupSummary::getTopologyTopicsList).stream()
                         .filter(topic -> reported.getOriginsOutsideTopologyList()
@@ -146,6 +149,21 @@ public record FailoverAssessment(
                 .map(GroupSummary.CopyEnd::getTopic);
     }
 
+    /** A target that has the gap of a lost tail itself, or a position in that tail, reports {@code DIVERGED}. */
+    private static Stream<String> findLostTails(GroupSummary local, List<GroupSummary> remotes) {
+        return local.getGapAhead() || hasPositions(local, TranslationState.DIVERGED)
+                ? Stream.of()
+                : mergeTopics(remotes, GroupSummary::getUnreadLostTailTopicsList).stream();
+    }
+
+    /** Counts the active group's clamped topics for which a stopped group would be {@code COPY_BEHIND}. */
+    private int countAdvancingClamps(GroupSummary local) {
+        boolean reachable = response.getSitesList().stream().noneMatch(site -> isSource(site) && isDark(site, local));
+        return (int) local.getActiveClampedTopicsList().stream()
+                .filter(topic -> reachable || hasLiveOrigin(topic, local))
+                .count();
+    }
+
     private static TopicPartition getPartition(GroupSummary.CopyEnd end) {
         return new TopicPartition(end.getTopic(), end.getPartition());
     }
@@ -200,8 +218,12 @@ public record FailoverAssessment(
     /** Returns whether the target lacks records or partitions of an origin that can still send them. */
     private boolean awaitsLiveOrigin(GroupSummary local) {
         return Stream.concat(local.getClampedTopicsList().stream(), local.getMissingTopicsList().stream())
-                .map(this::findOrigin)
-                .anyMatch(origin -> !origin.equals(target) && !isDark(origin, local));
+                .anyMatch(topic -> hasLiveOrigin(topic, local));
+    }
+
+    private boolean hasLiveOrigin(String topic, GroupSummary local) {
+        String origin = findOrigin(topic);
+        return !origin.equals(target) && !isDark(origin, local);
     }
 
     private String findOrigin(String topic) {

@@ -48,6 +48,15 @@ public final class FailoverRun {
                 .toList());
     }
 
+    /**
+     * Returns whether the request must be repeated once before its response is applied. A query starts the offset lookups
+     * that it needs, and the first one gets log starts that were cached before the command began.
+     */
+    public boolean needsSecondQuery(PositionsResponse response) {
+        return response.getGroupsList().stream()
+                .anyMatch(summary -> answeredSites.isEmpty() || summary.getLookupPending());
+    }
+
     /** Assesses the response to the last request. The times are those of {@link FailoverAssessment}. */
     public FailoverReport applyResponse(PositionsResponse response, long queryMs, long elapsedMs) {
         if (source != null && (source.equals(target) || !response.getSitesList().contains(source))) {

@@ -164,8 +164,7 @@ public final class PositionsClient {
     private FailoverReport assessFailover(FailoverRun run, long elapsedMs) throws IOException, InterruptedException {
         long queryNanos = System.nanoTime();
         PositionsResponse response = sendRequest(run.createRequest());
-        // A query starts the offset lookups that it needs, so a single assessment needs a second query.
-        if (response.getGroupsList().stream().anyMatch(GroupSummary::getLookupPending)) {
+        if (run.needsSecondQuery(response)) {
             Thread.sleep(MIN_POLL_INTERVAL_MS);
             queryNanos = System.nanoTime();
             response = sendRequest(run.createRequest());

@@ -1,0 +1,138 @@
+package io.sitemirror.worker.position;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sitemirror.client.OriginPartition;
+import io.sitemirror.worker.config.NamePattern;
+import io.sitemirror.worker.position.query.FailoverReport.State;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The single assessment behind {@code /ready?group=} and a dry run, with the production client and translator. */
+class StartGateTest {
+    private static final String GROUP = "billing";
+    private static final OriginPartition PARTITION = new OriginPartition("north", "orders", 0);
+
+    private final CopyingMesh mesh = new CopyingMesh(1);
+    private final CopyingSite north = mesh.getSite("north");
+    private final CopyingSite east = mesh.getSite("east");
+
+    @BeforeEach
+    void createTopic() {
+        north.addPartition(PARTITION.topic());
+        mesh.advanceSeconds(30);
+        assertThat(mesh.sites).allMatch(site -> site.findLog(PARTITION).getEndIndex() > 20);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {15, 17})
+    void seesADeletionDirectlyBeforeTheQuery(int delaySeconds) throws Exception {
+        commitIndex(north, 5);
+        mesh.advanceSeconds(delaySeconds);
+        assertThat(queryState(east)).isEqualTo(State.READY);
+        mesh.advanceSeconds(1);
+
+        NumberedLog copy = east.findLog(PARTITION);
+        copy.log.deleteRecordsBefore(copy.toOffset(10));
+
+        assertThat(queryState(east)).isIn(State.WOULD_SKIP, State.CHECKPOINT_PENDING);
+        mesh.advanceSeconds(2);
+        assertThat(queryState(east)).isEqualTo(State.WOULD_SKIP);
+    }
+
+    @Test
+    void admitsFurtherInstancesAtAClampedPositionWhileTheSourceIsDark() throws Exception {
+        east.feedStalled = true;
+        mesh.advanceSeconds(10);
+        commitIndex(north, north.findLog(PARTITION).getEndIndex());
+        mesh.advanceSeconds(5);
+        mesh.isolateSite(north);
+        mesh.advanceSeconds(20);
+        assertThat(queryState(east)).isEqualTo(State.SOURCE_UNREACHABLE);
+
+        joinAtEast();
+
+        assertThat(queryState(east)).isEqualTo(State.SOURCE_UNREACHABLE);
+    }
+
+    @Test
+    void furtherInstancesAtARaisedPositionGetTheStateOfTheFirst() throws Exception {
+        commitIndex(north, 5);
+        NumberedLog copy = east.findLog(PARTITION);
+        copy.log.deleteRecordsBefore(copy.toOffset(10));
+        mesh.advanceSeconds(20);
+
+        joinAtEast();
+        commitIndex(north, 6);
+        mesh.advanceSeconds(60);
+
+        assertThat(queryState(east)).isEqualTo(State.WOULD_SKIP);
+    }
+
+    @Test
+    void markerOfATakeoverAfterAnIdlePositionBlocksNoInstance() throws Exception {
+        east.feedStalled = true;
+        mesh.advanceSeconds(5);
+        NumberedLog copy = east.findLog(PARTITION);
+        commitIndex(north, copy.getEndIndex());
+        mesh.advanceSeconds(20);
+        joinAtEast();
+        long endOffset = copy.log.getEndOffset();
+
+        east.killWorkers();
+        east.restoreWorkers();
+        east.feedStalled = false;
+        mesh.advanceSeconds(20);
+
+        assertThat(copy.toOffset(copy.toIndex(endOffset) + 1)).isGreaterThan(endOffset + 1);
+        assertThat(queryState(east)).isEqualTo(State.READY);
+    }
+
+    @Test
+    void reportsAPositionThatAnOpenTransactionWithholds() {
+        commitIndex(north, 5);
+        NumberedLog origin = north.findLog(PARTITION);
+        Consumer<Boolean> endTransaction = north.coordinator.commitInTransaction(
+                GROUP, origin.partition, new OffsetAndMetadata(origin.toOffset(6)));
+        mesh.advanceSeconds(30);
+        assertThat(north.getProblemKinds(GROUP)).isEmpty();
+
+        commitIndex(east, 20);
+        mesh.advanceSeconds(10);
+        assertThat(north.getProblemKinds(GROUP)).containsExactly("position_withheld");
+
+        endTransaction.accept(false);
+        mesh.advanceSeconds(10);
+        assertThat(north.getProblemKinds(GROUP)).isEmpty();
+        assertThat(origin.toIndex(
+                        north.coordinator.fetchOffset(GROUP, origin.partition).offset()))
+                .isEqualTo(20);
+    }
+
+    private void joinAtEast() {
+        east.coordinator.setSubscribedTopics(GROUP, List.of("north.orders"));
+        mesh.advanceSeconds(3);
+    }
+
+    private State queryState(CopyingSite target) throws IOException, InterruptedException {
+        return new SimulatedCommands(mesh)
+                .createClient(target)
+                .planFailover(new NamePattern(GROUP), null)
+                .groups()
+                .get(0)
+                .state();
+    }
+
+    private static void commitIndex(CopyingSite site, int index) {
+        NumberedLog log = site.findLog(PARTITION);
+        site.coordinator.commitOffset(
+                GROUP, log.partition, new OffsetAndMetadata(log.toOffset(index), Optional.of(0), ""));
+    }
+}
