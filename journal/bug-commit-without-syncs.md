@@ -17,6 +17,6 @@ the other sites moved the group past the lost records that they held. The last c
 [second topic](bug-gap-lost-in-crash.md#power-loss); see `GapDurabilityTest`.
 
 **Third fix.** A sink that took over during the outage stored nothing, because its incomplete map would outrank the stored one. It now writes that map to the second topic under a key of its own, from which
-conversions take only the losses. `GapDurabilityTest.lossAfterATakeoverDuringAnOutageOfTheSyncsIsInCommits` was the expected failure. If both topics are unavailable, only the sink knows the loss.
+conversions take only the losses. `GapDurabilityTest.lossAfterATakeoverDuringAnOutageOfTheSyncsIsInCommits` was the expected failure. If both topics are unavailable, only the sink knows the loss: `lossDuringAnOutageOfBothTopicsIsInCommits` is expected to fail, and no fix was attempted.
 
 **Cost.** Each new loss evaluates the positions of its partition again.

@@ -22,4 +22,4 @@
 
 **Tests.** `OriginCommitGapTest.positionInAnEvictedSegmentRepeatsNoRecord`, a former expected failure, and `positionInAnEvictedSegmentPassesNoLostTail`.
 
-**Cost.** One scan of at most 100,000 offsets for each of at most 64 such positions per copy and worker. Beyond those limits the group repeats more.
+**Cost.** One scan of at most 100,000 offsets for each of at most 64 such positions per copy and worker. Beyond those limits the group repeats more; `lastOfSeventyPositionsInAnEvictedSegmentRepeatsNoRecord` is expected to fail.

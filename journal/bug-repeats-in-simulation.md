@@ -5,7 +5,7 @@
 | Cause | Seeds | State | Scripted test |
 |---|---|---|---|
 | The worker has no sample of that epoch, mostly after all workers were killed or their state was lost | 33 | [Open](bug-stale-epoch-after-restart.md) | `OpenTranslationBugTest` |
-| No sample is missing; in the traces that were read, the last commit preceded the worker's metadata | 15 | That case is [fixed](bug-stale-epoch-after-restart.md) | `StaleEpochRestartTest` |
+| No sample is missing; in the traces that were read, the last commit preceded the worker's metadata | 15 | Open after a [failed attempt](bug-stale-epoch-after-restart.md) | `StaleEpochRestartTest` |
 | A position waits for an unreachable origin's verdict (45535, 66381, 4793) | 3 | [Fixed](bug-interceptor-repeats-after-election.md) | `StalledCopyAgeTest` |
 | A late marker (66375) | 1 | Fixed, below | `MissingMarkerTest` |
 | Probably a false conflict after a start without an offset (59854, 60906) | 2 | Not traced further | |

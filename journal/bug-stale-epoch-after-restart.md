@@ -30,8 +30,9 @@ after the last sample, a Java client reads that far, and an unclean election rep
 
 **Symptom.** A commit that an origin's worker converted in the 5 s before it saw the election stayed at the epoch's end until the next commit, and for good if the group stopped.
 
-**Fix.** `CheckpointUpdater` judges such commits again. That was first rejected, because it also applies to each commit from the last seconds before an unclean election. It is now limited to a later epoch that
-was seen within 10 s of the last sample. To lose records after that sample, a replica would have to leave the in-sync set, the leader fail, and the replica be elected, all in that time.
+**Failed attempt.** 45270bc7 judged such commits again if the later epoch was seen within 10 s of the last sample, and the expected failure passed.
+A review then showed a skip of up to two records after a prompt unclean election whose replacement had old timestamps, so it was undone.
 
-**Tests.** `StaleEpochRestartTest.commitThatPrecedesTheWorkersMetadataUpdateIsExact`, a former expected failure, and `commitInATailThatIsLostInAnOutageKeepsItsEpoch`.
-The second also passes without the 10 s limit, which `StaleLeaderEpochTest.onlyAPromptElectionEndsAnEpochWithoutAnOutage` covers.
+**Wrong guess.** That no replica can leave the in-sync set and be elected within 10 s. On an idle partition, it can have left long before the sample.
+
+**Tests.** `StaleEpochRestartTest.commitThatPrecedesTheWorkersMetadataUpdateIsExact` is expected to fail. `commitInATailThatIsLostInAnOutageKeepsItsEpoch` has the history that the attempt broke.

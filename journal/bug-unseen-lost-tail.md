@@ -40,6 +40,7 @@ The interceptor dropped such a tail as processed. A position that waits for the 
 
 Both were expected failures. `positionFollowsABacklogThatSpansACleanElection` required the opposite of the second for the same events, and now gets a verdict.
 Progress still counts where no verdict is possible: the origin runs `a6ff76c`, or the copy's last record has no timestamp.
+Waiting there would stop every clamped position after a clean election. `lostRecordsInFlightDoNotValidateTheCopyEndIfTheOriginGivesNoVerdicts` is expected to fail.
 
 **Cost.** A backlog that spans an election needs a verdict per partition and worker, at up to 2,000 per second and origin. A group without an offset that starts before the verdict reads the copy from its start.
 

@@ -75,11 +75,6 @@ public interface OffsetTranslator {
         return commit;
     }
 
-    /** Returns whether this worker saw a later epoch so soon after {@code leaderEpoch} that no replica can have left and returned. */
-    default boolean hasEndedWithoutOutage(TopicPartition partition, int leaderEpoch) {
-        return false;
-    }
-
     /** Returns this worker's evidence about recent leader changes, for {@link #mergeEndedEpochs} at its peers. */
     default List<EndedEpoch> listEndedEpochs() {
         return List.of();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.testing.KnownBug;
 import io.sitemirror.worker.offsetsync.store.SyncTopic;
 import io.sitemirror.worker.testing.SimulatedLog;
 import java.util.List;
@@ -44,6 +45,15 @@ class GapDurabilityTest extends SyncScenario {
         copyAfterALoss();
 
         assertCommitHasTheLoss();
+    }
+
+    @Test
+    void lossDuringAnOutageOfBothTopicsIsInCommits() {
+        site.getSyncLog().setHealth(SimulatedLog.Health.LEADERLESS);
+        site.cluster.getLog(SyncTopic.GAPS).setHealth(SimulatedLog.Health.LEADERLESS);
+        copyAfterALoss();
+
+        KnownBug.expectFailure("commit-without-syncs", "gaps", this::assertCommitHasTheLoss);
     }
 
     @ParameterizedTest

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.testing.KnownBug;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.offsetsync.LocalPosition.Kind;
 import io.sitemirror.worker.position.ingest.RaisedStartGaps;
@@ -17,6 +18,7 @@ import io.sitemirror.worker.testing.SimulatedLog;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -217,6 +219,27 @@ class OriginCommitGapTest extends SyncScenario {
             assertThat(translateCommit(COPY, new ConvertedCommit(commit.position(), true, gaps)))
                     .isEqualTo(new LocalPosition(expectedOffset, kind));
         }
+    }
+
+    @Test
+    void lastOfSeventyPositionsInAnEvictedSegmentRepeatsNoRecord() {
+        copyRecords(110, 180);
+        List<OriginPosition> positions =
+                LongStream.range(101, 171).mapToObj(this::createPosition).toList();
+        for (int count = 0; count < 16; count++) {
+            copyNewIncarnation(recreateOrigin());
+        }
+
+        long offset = site.translate(translator -> positions.stream()
+                        .map(position -> translator.toLocal(COPY, position))
+                        .toList())
+                .get(69)
+                .offset();
+
+        KnownBug.expectFailure(
+                "evicted-segments-are-skipped",
+                "but was: 0L",
+                () -> assertThat(offset).isEqualTo(71));
     }
 
     @Test

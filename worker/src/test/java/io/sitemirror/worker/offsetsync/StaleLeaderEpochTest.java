@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.proto.EndedEpoch;
-import java.time.Duration;
 import java.util.List;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.Header;
@@ -55,21 +54,6 @@ class StaleLeaderEpochTest extends SyncScenario {
 
         LocalPosition translation = site.translate(translator -> translator.toLocal(COPY, commit.position(), null, 3));
         assertThat(translation).isEqualTo(new LocalPosition(11, LocalPosition.Kind.EXACT));
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void onlyAPromptElectionEndsAnEpochWithoutAnOutage(boolean prompt) {
-        if (!prompt) {
-            site.cluster.getBrokers().setBrokerCount(3);
-            site.cluster.getBrokers().failBroker(site.cluster.getBrokers().getLeaderId(ORIGIN), Duration.ofSeconds(16));
-            site.advanceSeconds(15);
-        }
-        origin.electLeader();
-        sink.requestUpdate();
-        site.advanceSeconds(2);
-
-        assertThat(sink.translator.hasEndedWithoutOutage(ORIGIN, 0)).isEqualTo(prompt);
     }
 
     @Test

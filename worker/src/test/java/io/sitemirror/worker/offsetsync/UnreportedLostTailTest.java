@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.testing.KnownBug;
 import io.sitemirror.worker.kafka.TopicIds;
 import io.sitemirror.worker.offsetsync.LocalPosition.Kind;
 import io.sitemirror.worker.proto.CopyEnd;
@@ -139,6 +140,22 @@ class UnreportedLostTailTest extends SyncScenario {
         site.advanceSeconds(1);
 
         assertThat(translation).hasValue(new LocalPosition(13, Kind.CLAMPED));
+    }
+
+    @Test
+    void lostRecordsInFlightDoNotValidateTheCopyEndIfTheOriginGivesNoVerdicts() {
+        AtomicReference<LocalPosition> translation = watchTranslation(120, null, 3);
+        applyVerdict(end -> end.setUnsupported(true));
+        copyRecords(110, 112);
+        site.advanceSeconds(1);
+        long groupOffset = translation.get().offset();
+        recorder.recordStart(createPosition(104));
+        copyNextEpoch(104, 125);
+
+        long offset = watchTranslation(120, null, groupOffset).get().offset();
+
+        KnownBug.expectFailure(
+                "unseen-lost-tail", "but was: 29L", () -> assertThat(offset).isEqualTo(5));
     }
 
     @Test

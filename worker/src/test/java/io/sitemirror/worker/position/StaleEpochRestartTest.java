@@ -3,12 +3,14 @@ package io.sitemirror.worker.position;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginPartition;
+import io.sitemirror.testing.KnownBug;
 import io.sitemirror.worker.kafka.group.GroupRecord;
 import java.time.Duration;
 import java.util.Optional;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A client keeps committing leader epoch 0, as Sarama does. The workers run the production translator. */
@@ -66,15 +68,16 @@ class StaleEpochRestartTest {
         site.findLog(PARTITION).log.electLeader();
         mesh.advanceSeconds(2);
 
-        commitAndAssertTranslation(site);
+        KnownBug.expectFailure("stale-epoch-after-restart", "but was", () -> commitAndAssertTranslation(site));
     }
 
     /** The tail is written after the last sample, and its replacement has timestamps before the commit. */
-    @Test
-    void commitInATailThatIsLostInAnOutageKeepsItsEpoch() {
+    @ParameterizedTest
+    @CsvSource({"16, 15", "18, 0", "19, 0"})
+    void commitInATailThatIsLostInAnOutageKeepsItsEpoch(int startSeconds, int outageSeconds) {
         CopyingSite site = mesh.getSite("north");
         site.addPartition(PARTITION.topic());
-        mesh.advanceSeconds(16);
+        mesh.advanceSeconds(startSeconds);
         commitAndAssertTranslation(site);
         mesh.sites.forEach(each -> each.feedStalled = true);
         NumberedLog log = site.findLog(PARTITION);
@@ -87,8 +90,9 @@ class StaleEpochRestartTest {
 
         site.cluster
                 .getBrokers()
-                .failBroker(site.cluster.getBrokers().getLeaderId(log.partition), Duration.ofSeconds(16));
-        mesh.advanceSeconds(15);
+                .failBroker(
+                        site.cluster.getBrokers().getLeaderId(log.partition), Duration.ofSeconds(outageSeconds + 1L));
+        mesh.advanceSeconds(outageSeconds);
         log.log.electLeader();
         log.restoreBackup(sharedEndOffset);
         mesh.sites.forEach(each -> each.feedStalled = false);

@@ -105,17 +105,6 @@ public final class EpochMonitor {
         }
     }
 
-    /** Returns whether a later epoch was seen within two intervals of the last sample of {@code leaderEpoch}. */
-    public boolean hasEndedWithoutOutage(TopicIdPartition partition, int leaderEpoch) {
-        PartitionHistory history = histories.get(partition);
-        if (history == null) {
-            return false;
-        }
-        history.updateEpoch();
-        EpochSamples samples = history.epochs.get(leaderEpoch);
-        return samples != null && samples.endedWithoutOutage;
-    }
-
     Observation getObservation(TopicIdPartition partition, int leaderEpoch) {
         PartitionHistory history = histories.get(partition);
         return history == null ? new Observation(0, false, Long.MAX_VALUE) : history.getObservation(leaderEpoch);
@@ -168,8 +157,6 @@ public final class EpochMonitor {
         long sampleNanos;
         /** Whether the last sample is recent. It keeps its value once the epoch has ended. */
         boolean recent;
-
-        boolean endedWithoutOutage;
 
         EpochSamples(long firstSeenMs) {
             this.firstSeenMs = firstSeenMs;
@@ -259,12 +246,6 @@ public final class EpochMonitor {
             updateNanos = nowNanos;
             int leaderEpoch = leaderEpochs.getLeaderEpoch(partition);
             if (leaderEpoch >= 0 && !epochs.containsKey(leaderEpoch)) {
-                Map.Entry<Integer, EpochSamples> previous = epochs.lowerEntry(leaderEpoch);
-                if (previous != null) {
-                    EpochSamples ended = previous.getValue();
-                    ended.endedWithoutOutage =
-                            ended.recent && nowNanos - ended.sampleNanos <= 2 * SAMPLE_INTERVAL.toNanos();
-                }
                 epochs.put(leaderEpoch, new EpochSamples(scheduler.getCurrentTimeMillis()));
                 if (epochs.size() > MAX_EPOCH_COUNT) {
                     epochs.pollFirstEntry();

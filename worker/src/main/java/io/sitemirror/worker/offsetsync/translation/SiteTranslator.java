@@ -232,12 +232,6 @@ public final class SiteTranslator implements OffsetTranslator {
     }
 
     @Override
-    public boolean hasEndedWithoutOutage(TopicPartition partition, int leaderEpoch) {
-        PartitionTranslator translator = getTranslator(partition);
-        return translator != null && epochMonitor.hasEndedWithoutOutage(translator.getPartition(), leaderEpoch);
-    }
-
-    @Override
     public List<EndedEpoch> listEndedEpochs() {
         return epochMonitor.listEndedEpochs();
     }

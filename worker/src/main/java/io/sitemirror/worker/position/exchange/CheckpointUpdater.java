@@ -53,11 +53,7 @@ public final class CheckpointUpdater {
         positions.forEach(position -> position.watchLogStart(offsets, clock));
         if (state.getScope().isOrigin(partition)) {
             positions.forEach(this::adoptCheckpointOfRemovedSite);
-            boolean finished = true;
-            for (PositionState position : positions) {
-                finished &= tryCorrectStaleEpoch(position);
-            }
-            return finished;
+            return true;
         }
         if (positions.stream().noneMatch(position -> findConvertedCheckpoint(position) != null)) {
             return true;
@@ -102,37 +98,6 @@ public final class CheckpointUpdater {
         return position.getUnconvertedCommit() == null
                 ? position.findCheckpoint(state.getScope().site())
                 : null;
-    }
-
-    /**
-     * Judges a commit again that was converted before the metadata showed the end of its leader epoch. Its client may keep
-     * committing that epoch. Returns false during a lookup.
-     */
-    private boolean tryCorrectStaleEpoch(PositionState position) {
-        Checkpoint own = position.hasOwnCommit() ? findConvertedCheckpoint(position) : null;
-        if (own == null
-                || own.version().kind() != CheckpointVersion.Kind.COMMIT
-                || !own.version().details().exact()
-                || own.position().offset() != position.getCommittedOffset()
-                || !own.position().topicId().equals(state.getScope().findLocalTopicId(position.partition))
-                || !offsets.hasEndedWithoutOutage(
-                        position.partition, own.position().leaderEpoch())) {
-            return true;
-        }
-        ConvertedCommit commit = offsets.convertCommit(
-                position.partition,
-                own.position().offset(),
-                own.position().leaderEpoch(),
-                position.getHistory().getTimestampMs(),
-                OriginPosition.UNKNOWN_EPOCH,
-                () -> List.of(own.toConvertedCommit()));
-        if (commit != null && commit.staleEpoch() >= 0) {
-            CommitDetails details = own.version().details();
-            details = details.withConversion(own.toConvertedCommit().withStaleEpoch(commit.staleEpoch()));
-            state.setLocalCheckpoint(
-                    position, new Checkpoint(own.version().withDetails(details), commit.position(), own.metadata()));
-        }
-        return commit != null;
     }
 
     private void completeGaps(PositionState position, List<OriginGap> copyGaps) {

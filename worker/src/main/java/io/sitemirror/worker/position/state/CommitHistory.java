@@ -44,10 +44,6 @@ public final class CommitHistory {
         return offset;
     }
 
-    public long getTimestampMs() {
-        return timestampMs;
-    }
-
     public long getTimeMs() {
         return timeMs;
     }
