@@ -65,6 +65,9 @@ A site that has not heard of the rewind still raises the offset by advancing whi
 
 **Cost.** The other sites stay at such a rewind for up to `groups.max-overlap` while the group runs at the restored one.
 
+**A regression.** A site that had lost only its state took its returned override for such a rewind, and its running group froze. The simulation found that; `lostOverrideDoesNotHoldBackTheRunningGroup` failed before.
+An override is now exempt unless the site has restarted. After a restart it is still held, because a real rewind can have the same version.
+
 ## What remains
 
 | History | Result | Twin |

@@ -658,6 +658,27 @@ class StateLossTest extends CommitScenario {
         assertPositions(900, 900, 900);
     }
 
+    /** A replay cannot derive the override, so East gets it back as a checkpoint below its offset. */
+    @Test
+    void lostOverrideDoesNotHoldBackTheRunningGroup() {
+        configureGroups("max-overlap: 20s");
+        east.joinGroup(GROUP, List.of(ORIGIN));
+        Backup backup = commitAndBackUp(east, 500);
+        commitWithoutLeaderEpoch(north, 20);
+        for (long offset = 510; offset <= 620; offset += 10) {
+            commitAndWait(east, offset);
+        }
+        assertPositions(620, 620, 620);
+
+        east.killWorkers();
+        east.coordinator.getLog(ShardId.STATE_TOPIC, GROUP).truncate(backup.stateEndOffset());
+        commitAndWait(east, 700);
+        restartWorkers(east);
+        commitAndWait(east, 800);
+
+        assertPositions(800, 800, 800);
+    }
+
     private void restoreAfterRewind(Backup backup) {
         commitAndWait(east, 20);
         restoreBackup(backup, () -> east.joinGroup(GROUP, List.of(ORIGIN)), 3);

@@ -338,6 +338,13 @@ public final class CheckpointRecovery {
                 : kept;
     }
 
+    /** An override counts every known run as a rewind. Only the state has it, and the offsets are not lost without a restart. */
+    private boolean isLostOverride(CheckpointVersion returned) {
+        return leaderEpochBeforeRestart == Integer.MIN_VALUE
+                && returned.runs().counters().size() > 1
+                && returned.lineage().rewinds().equals(returned.runs());
+    }
+
     /** Returns whether {@code returned} is a rewind below the position that the site was restored to. */
     private static boolean isLostRewind(PositionState position, Checkpoint returned) {
         Checkpoint restored = position.mergeVersions().findCurrentCommit(position.getCheckpoints());
@@ -409,7 +416,7 @@ public final class CheckpointRecovery {
             // A restored origin has other records at the offsets that it lost, possibly in the same leader epoch.
             recovered = limitToRestoredEpoch(position, own, recovered);
         }
-        boolean lostRewind = isLostRewind(position, recovered);
+        boolean lostRewind = isLostRewind(position, recovered) && !isLostOverride(recovered.version());
         if (position.hasOwnCommit()) {
             position.setLineage(recovered.version().lineage());
             if (outdated) {
