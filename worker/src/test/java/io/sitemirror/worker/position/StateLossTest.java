@@ -673,8 +673,12 @@ class StateLossTest extends CommitScenario {
         east.killWorkers();
         east.coordinator.getLog(ShardId.STATE_TOPIC, GROUP).truncate(backup.stateEndOffset());
         commitAndWait(east, 700);
+        // Harbor returns the override before North's rewind arrives again.
+        mesh.cutLink(north, east);
         restartWorkers(east);
+        mesh.restoreAll();
         commitAndWait(east, 800);
+        mesh.advanceSeconds(5);
 
         assertPositions(800, 800, 800);
     }
