@@ -10,6 +10,6 @@
 
 **Rejected.** Dropping the gap: its start is also the only evidence that the earlier records were read.
 
-**Test.** `OriginCommitGapTest.shorterCopyOfAFormerTopicHoldsNoGroupThatHasReadTheRest`.
+**Test.** `OriginCommitGapTest.shorterCopyOfAFormerTopicHoldsNoGroupThatHasReadTheRest` and `TranslationSelectorTest`.
 
 **Cost.** None. As for a loss, the evidence ends when the other site's commit expires.
