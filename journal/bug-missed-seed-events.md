@@ -25,3 +25,15 @@ All new seeds of an outage are [presumed](bug-unrelated-new-topic.md): they stay
 
 **Not fixed here.** Seeds 66085, 74061 and 77798 are delays. A site returns, and 1.5 s later a broker with its state or offset sync partitions fails.
 The offset in a new copy arrives within a second of that failover's end; see [the state partition](bug-rewind-waits-for-state-partition.md).
+`OpenSeedBugsTest.newCopyGetsItsOffsetWhileItsOffsetSyncsHaveNoLeader` is expected to fail. No fix was built for it.
+
+## The other seeds with a deleted copy
+
+| Seeds at 849e35f9 | Cause |
+|---|---|
+| 40490, 14625, 57021; by its verdict 19650 | A classic consumer starts while the copy is missing, and stops before it discovers the new one. Its subscription equals a plain one, so `failover` reports `would skip`. |
+| 56630, 5580 | `failover` resolves a conflict, whose origin was not traced |
+| 42464, 28885, 55513, 12317, 13780, 70202 | Probably [a stale leader epoch](bug-stale-epoch-after-restart.md): each has such a client and an election |
+| 3073 | A takeover waits for its state partition |
+| 35462 | The group starts on a clamped translation of its site's own checkpoint, and its first commit replaces that: 5 more repeats. Not fixed. |
+| 37210, 54995 | A reported age is too low; not traced |

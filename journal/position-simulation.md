@@ -258,3 +258,11 @@ Further exemptions were then removed.
 | A conflict discards the bounds | 47 of 1,000 seeds fail without it. It stays; `rewindReachesASiteAtWhichTheGroupHadStartedWithoutAnOffset` and `shortOverlapOfTwoFirstStartsIsNoConflict` are expected to fail. |
 | A state loss after compaction permits a conflict | 1 of 1,000 fails without it. It stays; `compactedCommitOfAFormerSiteIsNoConflictAfterTheLossOfTheState` is expected to fail. |
 | `NO_SKIP` allows any site's highest commit | It stays; `independentJobsThatTakeTurnsKeepTheirOwnOffsets` is expected to fail. |
+
+## Exemptions for starts and retention
+
+| Exemption | Result of removing it |
+|---|---|
+| A start without an offset completes the earlier records | 195 of 3,000 seeds fail. Of the first 50 violations, 48 concern records that are older than a group which started at `latest`. It stays; `NO_SKIP_AT_LATEST` checks that a due offset exists. |
+| Records that retention deleted at the group's site count as processed | 3 of 1,000 seeds pass one record of a rewind. It stays. |
+| `chaos` waits for every group's first translation | Not tried. It hides a site's failure before a group's first checkpoint, which no other site can know of. |

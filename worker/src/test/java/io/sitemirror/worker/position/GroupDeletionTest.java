@@ -378,21 +378,6 @@ class GroupDeletionTest extends CommitScenario {
     }
 
     @Test
-    void deletionAtTheFormerSiteAfterAnIdleMoveKeepsThePosition() {
-        runConsumer(north, ORIGIN, 500);
-        east.joinGroup(GROUP, ORIGINS);
-        mesh.advanceSeconds(12);
-        east.leaveGroup(GROUP);
-        mesh.advanceSeconds(15);
-
-        deleteGroup(north);
-        mesh.advanceSeconds(20);
-
-        assertThat(east.fetchPosition(GROUP, ORIGIN)).isEqualTo(500);
-        assertThat(north.fetchPosition(GROUP, ORIGIN)).isEqualTo(500);
-    }
-
-    @Test
     void groupThatIsDeletedAfterARecreationKeepsNoOffsetInTheFormerIncarnation() {
         runConsumer(north, "east", 500);
         recreateTopicAtEast();
@@ -402,6 +387,21 @@ class GroupDeletionTest extends CommitScenario {
 
         assertPositions(7, 7, 7);
         assertThat(harbor.fetchPosition(GROUP, "east")).isZero();
+    }
+
+    /** Kafka Connect resets a sink in this way before a failback. */
+    @Test
+    void deletionAtTheOnlyCommittingSiteIsFinalAfterAnIdleRunElsewhere() {
+        runConsumer(north, ORIGIN, 500);
+        east.joinGroup(GROUP, ORIGINS);
+        mesh.advanceSeconds(12);
+        east.leaveGroup(GROUP);
+        mesh.advanceSeconds(4);
+
+        deleteGroup(north);
+        mesh.advanceSeconds(12);
+
+        assertPositions(-1, 500, 500);
     }
 
     private void recreateTopicAtEast() {

@@ -36,9 +36,13 @@ class PositionExpiryTest extends PositionScenario {
     @Test
     void refreshesTranslationsWithinTheRetention() {
         List<Long> refreshedOffsets = new ArrayList<>();
+        List<String> seeds = new ArrayList<>();
         east.coordinator.listener = (commit, recordOffset, replacesOffset) -> {
             if (commit.partition().equals(east.getPartition(ORIGIN))) {
                 refreshedOffsets.add(commit.offset());
+            } else {
+                String origin = east.getOrigin(commit.partition());
+                seeds.add(origin + "=" + (commit.offset() - east.getShift(origin)));
             }
         };
         east.workers.forEach(worker -> worker.mirror.setOffsetRetention(Duration.ofMinutes(1)));
@@ -46,6 +50,8 @@ class PositionExpiryTest extends PositionScenario {
         mesh.advanceSeconds(60);
 
         assertThat(refreshedOffsets).hasSize(3).containsOnly(100 + east.getShift(ORIGIN));
+        // The outage adds a seed in each idle origin, which is refreshed three times too.
+        assertThat(seeds).hasSize(8).containsOnly("east=0", "harbor=0");
     }
 
     @Test

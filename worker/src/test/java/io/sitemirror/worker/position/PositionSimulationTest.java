@@ -3,7 +3,6 @@ package io.sitemirror.worker.position;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.worker.testing.Seeds;
-import java.util.EnumSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -58,15 +57,17 @@ public class PositionSimulationTest {
     @Test
     void detectsTranslationsPastTheirCheckpoints() {
         // Whether one seed's first translation passes a record depends on how far its consumers lag at that time.
-        Set<Oracle> violatedOracles = EnumSet.noneOf(Oracle.class);
+        int skipCount = 0;
         for (int seed = 0; seed < 10; seed++) {
             PositionSimulation simulation = new PositionSimulation(seed);
             simulation.mesh.sites.forEach(site -> site.coordinator.translationFilter =
                     commit -> commit.metadata().isEmpty() ? new OffsetAndMetadata(commit.offset() + 5) : commit);
-            violatedOracles.addAll(simulation.runEpisodes().violations.keySet());
+            Set<Oracle> violatedOracles = simulation.runEpisodes().violations.keySet();
+            assertThat(violatedOracles).as("violations of seed %d", seed).contains(Oracle.WITHIN_LOG);
+            skipCount += violatedOracles.contains(Oracle.NO_SKIP) ? 1 : 0;
         }
 
-        assertThat(violatedOracles).contains(Oracle.NO_SKIP, Oracle.WITHIN_LOG);
+        assertThat(skipCount).as("seeds of 10 that violate NO_SKIP").isGreaterThan(5);
     }
 
     /** Returns whether {@code seed} passed. */

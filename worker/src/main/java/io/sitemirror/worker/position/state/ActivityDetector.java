@@ -42,13 +42,7 @@ public final class ActivityDetector {
         return isActive(position)
                 || (position.group.isLastActiveSite()
                         && (position.isImported() ? !position.isSeedPresumed() : isRetiredElsewhere(position))
-                        && (position.group.hasOffsetOfLocalRun() || isOffsetOfIdleRun(position)));
-    }
-
-    /** Members that committed nothing have used the translation, unless the group's offsets are being removed here. */
-    private static boolean isOffsetOfIdleRun(PositionState position) {
-        return position.hasExactTranslation()
-                && position.group.positions.values().stream().noneMatch(PositionState::isRemoved);
+                        && position.group.hasOffsetOfLocalRun());
     }
 
     /** An active group still gets a position that it lacks, because a restart without one would skip records. */
