@@ -264,5 +264,5 @@ Further exemptions were then removed.
 | Exemption | Result of removing it |
 |---|---|
 | A start without an offset completes the earlier records | 195 of 3,000 seeds fail. Of the first 50 violations, 48 concern records that are older than a group which started at `latest`. It stays; `NO_SKIP_AT_LATEST` checks that a due offset exists. |
-| Records that retention deleted at the group's site count as processed | 3 of 1,000 seeds pass one record of a rewind. It stays. |
+| Records that retention deleted at the group's site count as processed | 3 of 1,000 seeds fail. In the traced one, the group's own commit passes deleted records after `failover` has refused the move. It stays. |
 | `chaos` waits for every group's first translation | Not tried. It hides a site's failure before a group's first checkpoint, which no other site can know of. |
