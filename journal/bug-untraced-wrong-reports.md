@@ -16,7 +16,4 @@ No fix of seed 3454 was built. Storing such checkpoints every 0.5 s would multip
 One seed of 5,000 had too low an age after the oracle had lost its exemption for takeovers. A position was pending across a takeover, and the shard restarted several times.
 From reading, its age then continues from the last restart instead of the stored value. That has neither a fix nor a scripted test.
 
-In one seed of 8,000, `failover` exited with 0 a second after the target had deleted unread records. A query uses the cached log start and refreshes it for the next,
-which relies on the first answer being `checkpoint pending`. A late first answer need not be. No fix was built; the command could measure its elapsed time from that answer. `OpenTakeoverBugsTest` has it.
-From reading, `PositionsClient` already does so, unlike the simulated command: its first answer has an elapsed time of about 0, whatever the retries.
-The stale value still decides where one answer suffices, as for `/ready?group=`.
+A false success after a deletion is [fixed](bug-stale-log-start-in-first-answer.md).
