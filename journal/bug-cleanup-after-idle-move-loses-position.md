@@ -15,3 +15,5 @@ which work in a6ff76c, replayed nothing while the gate answered `ready`. The cha
 A missing position is reported, and an undone reset is not. A group that still has members at its new site keeps its position.
 
 **Tests.** `OpenSeedBugsTest.deletionAtTheFormerSiteAfterAnIdleMoveKeepsThePosition` is expected to fail. `GroupDeletionTest.deletionAtTheOnlyCommittingSiteIsFinalAfterAnIdleRunElsewhere` is its twin.
+
+An independent review found that the attempt also missed a group which had run at a third site before. That history has the same twin.
