@@ -46,6 +46,8 @@ The one remaining worker's position thread used 0.76 vCPU, and its collector 0.6
 A position needed two such rounds, and three if its lookup was pending. `StateAppender` now sends the waiting batches in one request, and a pending lookup
 [costs no round](bug-import-limited-by-commit-rate.md). The former has no test of its own.
 
+[A further trace](bug-position-thread-saturated.md) has the cause of that peak, and the latest runs.
+
 ## Wrong guesses and failed attempts
 
 - A fixed floor never catches up with a faster producer. A limit that decayed whenever the backlog shrank let it grow again.
