@@ -40,6 +40,18 @@ class OpenCheckpointAgeBugsTest extends PositionScenario {
     }
 
     @Test
+    void commitsAfterAMassMoveAreImportedInTime() {
+        commitAllGroups(100);
+        mesh.advanceSeconds(2 * MAX_AGE_SECONDS);
+        assertThat(countLateGroups(100)).isZero();
+        east.coordinator.serviceTime = COLD_BROKER_SERVICE_TIME;
+
+        GROUPS.forEach(group -> harbor.commitPosition(group, ORIGIN, 200));
+
+        expectLateGroups(200);
+    }
+
+    @Test
     void positionIsImportedInTimeWhileWorkersFailInARow() {
         east.cluster.setReplicationDelay(Duration.ofMillis(250));
         north.commitPosition(GROUP, ORIGIN, 200);
