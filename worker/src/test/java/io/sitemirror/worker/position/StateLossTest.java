@@ -683,6 +683,23 @@ class StateLossTest extends CommitScenario {
         assertPositions(800, 800, 800);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"north", "east"})
+    void reusedGroupKeepsItsProgressAfterTheLossOfTheState(String origin) {
+        runConsumer(east, origin, 200);
+        deleteGroup(east);
+        runConsumer(east, origin, 30);
+        runConsumer(north, origin, 50);
+        east.killWorkers();
+        runConsumer(north, origin, 70);
+        runConsumer(east, origin, 140);
+
+        deleteState(east, false);
+        mesh.advanceSeconds(15);
+
+        assertThat(harbor.fetchPosition(GROUP, origin)).isEqualTo(140);
+    }
+
     private void restoreAfterRewind(Backup backup) {
         commitAndWait(east, 20);
         restoreBackup(backup, () -> east.joinGroup(GROUP, List.of(ORIGIN)), 3);

@@ -90,6 +90,7 @@ public record Checkpoint(CheckpointVersion version, OriginPosition position, Str
         return version.kind() == CheckpointVersion.Kind.COMMIT
                 && version.getRun() > former.getRun()
                 && version.lineage().startId() == former.lineage().startId()
+                && !former.lineage().isRestartAt(getSite())
                 && former.lineage().includes(version.lineage())
                 && version.lineage().rewinds().getCounter(getSite())
                         < former.lineage().rewinds().getCounter(getSite());

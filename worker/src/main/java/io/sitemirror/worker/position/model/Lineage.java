@@ -1,5 +1,7 @@
 package io.sitemirror.worker.position.model;
 
+import java.util.concurrent.TimeUnit;
+
 /**
  * The history of an offset. Offsets with the same rewinds differ only by progress.
  *
@@ -11,6 +13,12 @@ public record Lineage(long startId, VersionVector rewinds) {
 
     public static long createStartId(String site, long timeMs) {
         return (timeMs << Short.SIZE) | (char) site.hashCode();
+    }
+
+    /** Returns whether the last rewind of {@code site} is the restart that made the start ID. Its counter can be one second ahead. */
+    public boolean isRestartAt(String site) {
+        long startSeconds = TimeUnit.MILLISECONDS.toSeconds(startId >> Short.SIZE);
+        return (char) startId == (char) site.hashCode() && Math.abs(rewinds.getCounter(site) - startSeconds) <= 1;
     }
 
     public Lineage join(Lineage other) {

@@ -245,7 +245,10 @@ public final class CheckpointRecovery {
     void recordTranslation(PositionState position) {
         if (position.hasOutdatedCheckpoints()
                 && (position.isRewindCheckpointLost()
-                        || !position.hasCheckpoints()
+                        || position.getVersions().stream()
+                                .allMatch(version ->
+                                        version.site().equals(state.getScope().site())
+                                                && version.kind() == CheckpointVersion.Kind.RETIRED)
                         || position.lacksRewind(CheckpointVersion.joinLineages(position.getVersions())))) {
             Translation previous = unconfirmedOffsets.get(position);
             boolean lowered = (previous == null || previous.loweringTimeMs() == 0)
