@@ -302,7 +302,7 @@ ada3140, 22a99ad, d17715e, 6db27b4, 178bed9, d74cb8a, 08f0659, 1029c83, bf00ccf,
 | Three bugs were listed as unavoidable, although a fix is only costly or was not built: the limit on an outage's seeds, codecs and negative timestamps in a backlog, and seeds for an `assign()` group's uncommitted origins. | Open bugs again |
 | `e90fcd4` replaced the ages of transactional and compacted runs by lower ones of plain runs. | Both are stated. |
 
-## From `5555394` to `6651357`
+## From `5555394` to `cd6636c`
 
 A model that wrote none of these changes reviewed them. It ran unit tests and simulations, and only read the integration tests.
 
@@ -310,8 +310,8 @@ A model that wrote none of these changes reviewed them. It ran unit tests and si
 
 | Change | What can now pass | State |
 |---|---|---|
-| `d5ba8d2`: `detectsTranslationsPastTheirCheckpoints` takes the union of ten seeds instead of seed 0. | An oracle that detects the injected error in one seed of ten | Open. `WITHIN_LOG` detects it in all ten, and `NO_SKIP` in all but seed 0. |
-| `d5ba8d2`: `refreshesTranslationsWithinTheRetention` counts one partition's commits. | Any commit in the two partitions that now get an outage's seeds | Open. Each gets its seed four times. |
+| `d5ba8d2`: `detectsTranslationsPastTheirCheckpoints` takes the union of ten seeds instead of seed 0. | An oracle that detects the injected error in one seed of ten | `fc23b96` requires `WITHIN_LOG` in all ten, and `NO_SKIP` in six. The latter detected it in all but seed 0. |
+| `d5ba8d2`: `refreshesTranslationsWithinTheRetention` counts one partition's commits. | Any commit in the two partitions that now get an outage's seeds | `fc23b96` asserts those too. |
 | `2e05b09`: a translation that was never stable does not count as replaced. | A repeated first translation under members | Accepted: no member can have fetched it. |
 | `51c73bc`: `positionFollowsABacklogThatSpansACleanElection` gets a verdict. | The position waits without one. | Accepted: the same events with a lost tail were a skip. The wait is a known issue with a test. |
 
@@ -331,9 +331,9 @@ A model that wrote none of these changes reviewed them. It ran unit tests and si
 For each of these commits, all or some of its product files were reverted, and a regression test failed:
 
 4fb847f, b64c993, bae6145, e1eeb9b, 6ed4f32, d5ba8d2, eabb8c9, 2e05b09, c3de854, e9874b9, 2ee7352, a0c58a1, 191bd6f, 92d93af, 3ff0a2f,
-875179b, d01c5e9, b988692, 852cbca, 740f030, 9922014, 7cd85cb, 3421d76, 2f6efce, 15bd87f, 45270bc, ea08392, 2fdf1e8, dc12c1a
+875179b, d01c5e9, b988692, 852cbca, 740f030, 9922014, 7cd85cb, 3421d76, 2f6efce, 15bd87f, 45270bc, ea08392, 2fdf1e8, dc12c1a, fe3c3ba
 
-`SaturatedWorkerTest` passes without `c4e1589`, `5521a43` or `b3dce76`. The tests of `3421d76` pass if `TranslationSelector` never shortens a gap.
+`SaturatedWorkerTest` passes without `c4e1589`, `5521a43` or `b3dce76`. The tests of `3421d76` passed if `TranslationSelector` never shortened a gap; that of `1b695ef` fails.
 Reverts of `51c73bc`, `1b503a6`, `9071f6f`, `b1e467a`, `0cc7600` and `4016496` did not compile or link with later code, and show nothing. The other fixes were not checked in this way.
 
 ### Product and documents
@@ -343,7 +343,7 @@ Reverts of `51c73bc`, `1b503a6`, `9071f6f`, `b1e467a`, `0cc7600` and `4016496` d
 | `45270bc` judged a commit's leader epoch again, and so skipped records after a prompt unclean election, in 2 of 12 simulated timings. | Undone in `13378fa`; all 12 pass. |
 | Three rows were removed although a part of each bug remained: a lost tail without verdicts, an outage of both sync topics, and the limits of the search in evicted segments. | Listed again, with expected failures |
 | Three bugs were listed as unavoidable. The limit on an outage's seeds is a cost, `__transaction_state` names a transaction's partitions, and a copy's records show whether a restored origin has reused an epoch. | Open bugs again |
-| Six other rows became unavoidable: emptied remote topics, long idle timeouts, commits lost with their topic, and three [ambiguous histories](bug-ambiguous-histories.md). | Accepted: each has a twin. |
+| Seven other rows became unavoidable: a cleanup after an idle move, whose fix `fc23b96` undid, emptied remote topics, long idle timeouts, commits lost with their topic, and three [ambiguous histories](bug-ambiguous-histories.md). | Accepted: each has a twin. |
 | "A deletion changes no other site's offset" has an exception since `92d93af`, for a part of a subscribed topic. | Accepted: by its journal entry, `a6ff76c` also replayed such a partition. |
 | A rollback without `prepare-rollback` still copies records again, and has no row. | The documented procedure has that step, and says so. |
 
