@@ -34,6 +34,7 @@ and 250 new records in one copy, repeated the 250 in the other. `failover` calle
 **Cost.** One map entry per changed position for 30 s.
 
 **Wrong guess.** The first version applied to every divergence. `LostTailIT` showed a repeat after an unclean election that followed a silence.
+It failed once more, probably because the end of a copy whose replacement had no record yet was taken for a reused epoch.
 
 **Open.** The offset is wrong until the divergence is found, and stays so if the shard changes its owner in between.
 `ReusedLeaderEpochTest.commitThatOvertakesTheDivergencePassesNoLostRecord` is expected to fail. Holding every position until its copy is validated was rejected on paper: it would delay all of them after each outage.

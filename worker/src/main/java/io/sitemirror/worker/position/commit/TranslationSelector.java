@@ -166,7 +166,13 @@ final class TranslationSelector {
         LocalPosition end = offsets.toLocal(
                 position.partition,
                 new OriginPosition(checkpoint.position().topicId(), Integer.MAX_VALUE, Long.MAX_VALUE / 2));
-        return end == null ? null : offsets.toOrigin(position.partition, end.offset(), OriginPosition.UNKNOWN_EPOCH);
+        ConvertedCommit commit = end == null
+                ? null
+                : offsets.convertCommit(position.partition, end.offset(), OriginPosition.UNKNOWN_EPOCH, 0);
+        // Until the replacement has a record, the copy ends in the lost tail.
+        return commit == null || OriginGap.findDivergence(commit.position(), commit.gaps()) != null
+                ? null
+                : commit.position();
     }
 
     /** A first commit does not show the reset policy, so only {@code groups.latest} lets it pass records that the origin lost. */
