@@ -24,3 +24,10 @@ Offsets that MirrorMaker 2 may have synced are not located, because every group 
 **Cost.** Two fetches and two lookups per position, at most 32 positions per origin and worker in 250 ms. The first translation is the log start.
 
 **Open.** Results are only in memory, so a takeover returns to the log start until the origin answers. `positionInThePrefixRepeatsNoRecordWhileTheOriginIsUnreachable` is expected to fail.
+
+An independent test of this fix found two more cases, which fb9c3faa has too. No fix of either was attempted.
+
+| Case | Cause | Test |
+|---|---|---|
+| A group starts on a raised position among adopted records, and the origin skips the 90 deleted ones | That position translates as diverged, not as raised | `raisedStartInThePrefixHasAGap`, expected to fail |
+| A group moves from the origin and commits among them. The origin keeps its offset, and `failover` reports no repeats. | Not traced | None yet |

@@ -11,6 +11,10 @@ import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.offsetsync.LocalPosition.Kind;
 import io.sitemirror.worker.offsetsync.log.RecordSearch;
+import io.sitemirror.worker.position.ingest.RaisedStartGaps;
+import io.sitemirror.worker.position.model.Checkpoint;
+import io.sitemirror.worker.position.model.CheckpointVersion;
+import io.sitemirror.worker.position.model.Lineage;
 import io.sitemirror.worker.proto.AdoptedRecord;
 import io.sitemirror.worker.testing.SimulatedLog;
 import io.sitemirror.worker.topic.AdoptedPrefix;
@@ -162,6 +166,25 @@ class AdoptedPrefixTranslationTest {
     @Test
     void positionInAPrefixWithDuplicatesSkipsNoRecord() {
         assertThat(toLocal(97).offset()).isLessThanOrEqualTo(5);
+    }
+
+    @Test
+    void raisedStartInThePrefixHasAGap() {
+        copyTwoRecords();
+        copy.deleteRecordsBefore(5);
+        CheckpointVersion version = CheckpointVersion.startRun(List.of(), "north", Lineage.ROOT, 1_000);
+        Checkpoint former = new Checkpoint(version, new OriginPosition(originId, 0, 93), "");
+        ConvertedCommit commit = new ConvertedCommit(new OriginPosition(originId, 0, 101), true, List.of());
+
+        ConvertedCommit result = site.translate(translator -> {
+            RaisedStartGaps gaps = new RaisedStartGaps(translator, COPY, List.of(former));
+            return gaps.addGaps(commit, 12, gaps.findStarts(commit, null));
+        });
+
+        KnownBug.expectFailure(
+                "position-among-adopted-records",
+                "gaps",
+                () -> assertThat(result.gaps()).as("gaps").isNotEmpty());
     }
 
     @Test
