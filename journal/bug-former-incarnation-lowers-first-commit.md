@@ -10,3 +10,6 @@ The history failed in 5 of 12 runs at fb9c3faa, and in none of 12 with the fix.
 **Fix.** An origin translates every commit in a former incarnation to its log start. A first commit there now continues their lineage, as if it had followed that translation.
 
 **Test.** `RestartWithoutOffsetTest.rewindInADeletedTopicDoesNotLowerTheFirstCommitInItsNextIncarnation` failed before, with a false conflict. The first fix missed a commit that precedes the catalog.
+
+**What remains.** An independent test of the fix found the conflict again for a commit within 1 s of the recreation, while the catalog still has the former ID. `commitsBeforeTheCatalogShowsARecreationAreNoConflict` is expected to fail.
+Correcting the version before its conversion fixed that test and the real history. It was not kept, because `GroupMovesIT.distinguishesTheIncarnationsOfARecreatedTopic` failed in its only run with it: a new group got no offset at Harbor. That cause was not found.

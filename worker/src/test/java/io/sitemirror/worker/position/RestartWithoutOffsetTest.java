@@ -2,6 +2,7 @@ package io.sitemirror.worker.position;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sitemirror.testing.KnownBug;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
 import java.util.Map;
@@ -126,6 +127,22 @@ class RestartWithoutOffsetTest extends CommitScenario {
 
         assertThat(north.fetchPosition(GROUP, ORIGIN)).isEqualTo(80);
         assertNoProblem();
+    }
+
+    @Test
+    void commitsBeforeTheCatalogShowsARecreationAreNoConflict() {
+        runConsumer(east, ORIGIN, 20);
+
+        north.setCatalogCurrent(false);
+        deleteAndCommit(north, 70);
+        commitAndWait(north, 80);
+        OriginTopic recreated = new OriginTopic(ORIGIN, "orders", new Uuid(2, 2), 1, Map.of());
+        north.catalog.set(new TopicCatalog(
+                true, Map.of("orders", recreated), north.catalog.get().remoteTopics(), Map.of()));
+        north.setCatalogCurrent(true);
+        mesh.advanceSeconds(15);
+
+        KnownBug.expectFailure("former-incarnation-lowers-first-commit", "position_conflict", this::assertNoProblem);
     }
 
     private void deleteAndCommit(SimulatedSite site, long offset) {
