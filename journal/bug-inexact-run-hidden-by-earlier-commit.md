@@ -1,12 +1,13 @@
 # `failover` was ready although the last run's position was unknown
 
-**Found by** the position simulation, seeds 76518 and 95878 at fb9c3faa. Open.
+**Found by** the position simulation, seeds 76518 and 95878 at fb9c3faa. Fixed.
 
 **Symptom.** `failover` exited with 0, and the group repeated 23 to 45 records.
 
 **Cause.** The last run's commits had a [stale leader epoch](bug-stale-epoch-after-restart.md), and converted to an inexact lower bound. An earlier run's exact commit was further and won, and only the winner's exactness was reported.
 
-**Attempt.** `GroupInspector` also reported `inexact` if a winning commit of a later run was. The test below, the other scripted position tests and the default seeds then passed. It was finished too late to be merged.
-It would make the next `failover` exit with 1 after an inexact trial beside a running group.
+**Fix.** `GroupInspector` also reports `inexact` if a winning commit of a later run is. The repeats themselves remain.
 
-**Test.** `InexactRunTest` is expected to fail.
+**Cost.** The next `failover` exits with 1 after an inexact trial beside a running group.
+
+**Test.** `InexactRunTest`.

@@ -257,7 +257,9 @@ final class GroupInspector {
             if (current != null && current.version().kind() == CheckpointVersion.Kind.COMMIT) {
                 commitSources.add(position.getSource());
             }
-            if (topics.isDeletedAtSource() || (current != null && isBehindCurrentCommit(position, current))) {
+            if (topics.isDeletedAtSource()
+                    || (current != null
+                            && (isBehindCurrentCommit(position, current) || precedesInexactRun(position, current)))) {
                 summary.setInexact(true);
             }
             inspectActivePosition(position, summary);
@@ -376,6 +378,16 @@ final class GroupInspector {
                                         .equals(selected.position().topicId())
                                 && other.position().offset()
                                         > selected.position().offset());
+    }
+
+    /** An inexact commit is only a lower bound, so a later run may have passed {@code selected}. */
+    private static boolean precedesInexactRun(PositionState position, Checkpoint selected) {
+        return position.mergeVersions().winners().stream()
+                .anyMatch(other -> other.kind() == CheckpointVersion.Kind.COMMIT
+                        && !other.details().exact()
+                        && !other.site().equals(selected.getSite())
+                        && other.runs().getCounter(selected.getSite())
+                                >= selected.version().getRun());
     }
 
     /** A group's further instances get the answer of its first one, unless its activity withholds another offset. */

@@ -2,7 +2,6 @@ package io.sitemirror.worker.position;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sitemirror.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -23,10 +22,7 @@ class InexactRunTest extends CommitScenario {
         assertPositions(110, 110, 110);
 
         boolean ready = commands.runFailover(harbor, GROUP, Duration.ofSeconds(15));
-        KnownBug.expectFailure(
-                "inexact-run-hidden-by-earlier-commit",
-                "group is ready",
-                () -> assertThat(ready).as("group is ready").isFalse());
+        assertThat(ready).as("group is ready").isFalse();
 
         commitAndWait(harbor, 950);
         assertThat(commands.runFailover(north, GROUP, Duration.ofSeconds(15))).isTrue();
