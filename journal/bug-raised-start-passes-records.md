@@ -54,11 +54,9 @@ The simulation's oracle required that skip too, in seeds 229 and 527; its lower 
 A running consumer that commits within 12 s of a deletion leaves the same log and commits as an application that deletes what it has read and then commits.
 A gap for both would freeze such an application's positions in plain use. But time-based retention deletes only old records, which a worker can see beforehand.
 
-**Fix.** `ExpiringOffsets` looks up, eight times per `retention.ms`, which offsets have reached three quarters of it. A commit that starts among them waits for a lookup of the log start, and gets a gap if that has passed its predecessor.
-
-**Test.** `RaisedStartTest.memberThatCommitsAtOnceHasAGapIfTheDeletedRecordsHadExpired`.
-
-**Cost.** Such a commit waits up to 0.4 s. If old records are deleted between their processing and the commit, sites with a longer retention repeat from there. Workers do not know a `retention.ms` that was set on a copy outside the configuration.
+**Failed attempt.** In 45270bc7, a commit that started among records older than three quarters of `retention.ms` got a gap if the log start had passed its predecessor. That removed the skip.
+But an independent test showed a frozen position, and 160 of 200 repeats, for an application that deletes old records after each commit. Exempting a commit of exactly the log start passed that reproduction,
+and still failed `RaisedStartTest.deletionOfExpiredRecordsDirectlyAfterEachCommitHoldsNoSite`. The rule was undone. Without it, that test still ends one commit behind, for a cause that was not traced, and is expected to fail.
 
 ## Open
 

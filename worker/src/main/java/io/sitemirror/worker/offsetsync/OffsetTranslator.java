@@ -157,11 +157,6 @@ public interface OffsetTranslator {
         return findLogStart(partition);
     }
 
-    /** Returns whether the record at {@code position} is known to have reached at least 3/4 of {@code retentionMs}. */
-    default boolean isExpiring(TopicPartition partition, OriginPosition position, long retentionMs) {
-        return false;
-    }
-
     /** Returns whether the last known log start is above offset 0. */
     default boolean hasDeletedRecords(TopicPartition partition) {
         return findLogStart(partition) > 0;

@@ -114,30 +114,24 @@ class RaisedStartTest {
                 .isEqualTo(50);
     }
 
-    @ParameterizedTest
-    @CsvSource({
-        "harbor, north, 20000, 40, 20",
-        "north, harbor, 20000, 40, 20",
-        "north, harbor, 20000, 31, 20",
-        "harbor, north, 20000, 30, 20",
-        "harbor, north, 604800000, 40, 40",
-        "north, harbor, 604800000, 40, 40"
-    })
-    void memberThatCommitsAtOnceHasAGapIfTheDeletedRecordsHadExpired(
-            String site, String otherSite, String retentionMs, int index, int expectedIndex) {
-        mesh.getSite("north").topicConfigs = Map.of(TopicConfig.RETENTION_MS_CONFIG, retentionMs);
+    @Test
+    void deletionOfExpiredRecordsDirectlyAfterEachCommitHoldsNoSite() {
+        mesh.getSite("north").topicConfigs = Map.of(TopicConfig.RETENTION_MS_CONFIG, "20000");
         addSecondPartition();
-        joinGroup(site);
-        for (int earlierIndex = 10; earlierIndex <= 20; earlierIndex += 5) {
-            commitAndWait(site, earlierIndex);
-            assertThat(fetchIndex(otherSite)).as("position without a deletion").isEqualTo(earlierIndex);
+        commitAndWait("harbor", 10);
+        joinGroup("harbor");
+        NumberedLog log = mesh.getSite("harbor").findLog(PARTITION);
+
+        for (int index = 20; index <= 60; index += 4) {
+            commitIndex("harbor", index);
+            log.log.deleteRecordsBefore(log.toOffset(index));
+            mesh.simulation.advanceTime(Duration.ofMillis(10_450));
         }
-        deleteRecordsWithoutWait(site, 30);
-        mesh.advanceSeconds(1);
 
-        commitAndWait(site, index);
-
-        assertThat(fetchIndex(otherSite)).isEqualTo(expectedIndex);
+        KnownBug.expectFailure(
+                "raised-start-passes-records",
+                "but was: 56",
+                () -> assertThat(fetchIndex("north")).isEqualTo(60));
     }
 
     @Test

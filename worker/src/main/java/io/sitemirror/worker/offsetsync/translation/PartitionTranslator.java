@@ -8,7 +8,6 @@ import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.offsetsync.OriginGap;
 import io.sitemirror.worker.offsetsync.log.CommitEpochCheck;
 import io.sitemirror.worker.offsetsync.log.EpochMonitor;
-import io.sitemirror.worker.offsetsync.log.ExpiringOffsets;
 import io.sitemirror.worker.offsetsync.log.LocalLog;
 import io.sitemirror.worker.offsetsync.log.PartitionReader;
 import java.time.Duration;
@@ -24,17 +23,11 @@ abstract sealed class PartitionTranslator implements LocalLog.Listener permits O
     final PartitionReader reader;
     final LocalLog log;
     final CommitEpochCheck epochCheck;
-    private final ExpiringOffsets expiringOffsets;
     private final OffsetTranslator.ChangeListener changeListener;
     /** Whether a null or clamped result was returned since the last notification. */
     private boolean resultPending;
 
     private boolean used = true;
-
-    private long expiringEndOffset;
-
-    /** The conversion of {@code expiringEndOffset}. */
-    private @Nullable ConvertedCommit expiringEnd;
 
     PartitionTranslator(
             PartitionReader reader,
@@ -43,7 +36,6 @@ abstract sealed class PartitionTranslator implements LocalLog.Listener permits O
             Duration endLookupDelay,
             OffsetTranslator.ChangeListener changeListener) {
         this.reader = reader;
-        this.expiringOffsets = new ExpiringOffsets(reader);
         this.changeListener = changeListener;
         this.log = new LocalLog(reader, leaderEpochs, endLookupDelay, this);
         this.epochCheck = new CommitEpochCheck(reader, log, epochMonitor, this::onLookupComplete);
@@ -153,19 +145,6 @@ abstract sealed class PartitionTranslator implements LocalLog.Listener permits O
         return result;
     }
 
-    final boolean isExpiring(OriginPosition position, long retentionMs, long nowMs) {
-        long offset = log.isLoaded() ? expiringOffsets.findEndOffset(retentionMs, nowMs) : 0;
-        if (offset > 0 && (expiringEnd == null || offset != expiringEndOffset)) {
-            ConvertedCommit end = convertCommit(offset, OriginPosition.UNKNOWN_EPOCH, 0);
-            if (end != null) {
-                expiringEnd = end;
-                expiringEndOffset = offset;
-            }
-        }
-        OriginPosition end = offset == 0 || expiringEnd == null ? null : expiringEnd.findReadEnd(position.topicId());
-        return end != null && position.offset() < end.offset();
-    }
-
     /** Notifies the listener of the next change, although no result is null or clamped. */
     final void requestNotification() {
         resultPending = true;
@@ -181,7 +160,6 @@ abstract sealed class PartitionTranslator implements LocalLog.Listener permits O
         boolean epochChanged = log.updateLeaderEpoch();
         epochCheck.onMetadataUpdate(epochChanged);
         if (epochChanged) {
-            expiringOffsets.discardLookups();
             discardDerivedState();
             onInvalidation();
         }

@@ -284,12 +284,6 @@ public final class SiteTranslator implements OffsetTranslator {
     }
 
     @Override
-    public boolean isExpiring(TopicPartition partition, OriginPosition position, long retentionMs) {
-        PartitionTranslator translator = getTranslator(partition);
-        return translator != null && translator.isExpiring(position, retentionMs, scheduler.getCurrentTimeMillis());
-    }
-
-    @Override
     public boolean hasDeletedRecords(TopicPartition partition) {
         PartitionTranslator translator = getTranslator(partition);
         return translator != null && translator.log.isLoaded() && translator.log.getStartOffset() > 0;

@@ -179,14 +179,8 @@ public final class CommitConverter {
                 () -> listPreviousCheckpoints(position).stream()
                         .map(Checkpoint::toConvertedCommit)
                         .toList());
-        // An application may delete what it has read before it commits. Retention does not wait for the consumer.
-        boolean expiring = own != null
-                && own.version().kind() == CheckpointVersion.Kind.COMMIT
-                && offsets.isExpiring(
-                        partition, own.position(), getTopic(partition).retentionMs());
-        boolean overtaken = expiring
-                || followsRaisedTranslation(position, own)
-                || position.passesUnreadDeletion(offset, sinceNanos);
+        boolean overtaken =
+                followsRaisedTranslation(position, own) || position.passesUnreadDeletion(offset, sinceNanos);
         if (converted == null
                 || (!overtaken
                         && position.getCheckpoints().stream()
@@ -220,7 +214,7 @@ public final class CommitConverter {
                         && !position.isSeedRemoteOnly());
         RaisedStartGaps gaps = new RaisedStartGaps(offsets, partition, previous);
         List<OriginPosition> starts = gaps.findStarts(converted, hasRunHere && !overtaken ? own : null);
-        return addRaisedStartGaps(position, gaps, converted, offset, starts, expiring);
+        return addRaisedStartGaps(position, gaps, converted, offset, starts);
     }
 
     /** A translation of an equal checkpoint can have replaced the commit of {@code own}. A new owner knows only that it is passive. */
@@ -250,8 +244,7 @@ public final class CommitConverter {
             RaisedStartGaps gaps,
             ConvertedCommit commit,
             long offset,
-            List<OriginPosition> starts,
-            boolean expiring) {
+            List<OriginPosition> starts) {
         ConvertedCommit result = gaps.addGaps(commit, offset, starts);
         if (result == null || starts.isEmpty()) {
             return result;
@@ -277,9 +270,7 @@ public final class CommitConverter {
             return null;
         }
         // An application such as Kafka Streams deletes the records below each commit directly after it.
-        return logStartOffset < lookup.committedOffset() || (expiring && logStartOffset == lookup.committedOffset())
-                ? result
-                : inherited;
+        return logStartOffset < lookup.committedOffset() ? result : inherited;
     }
 
     /** Such a reset passes the unread records on purpose. */

@@ -7,7 +7,6 @@ import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.config.StartPosition;
 import io.sitemirror.worker.position.query.StreamsDetector;
 import io.sitemirror.worker.topic.AdoptedPrefix;
-import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
 import io.sitemirror.worker.topic.TopicNames;
 import java.util.HashMap;
@@ -17,10 +16,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.commons.lang3.math.NumberUtils;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.config.TopicConfig;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +45,7 @@ public record MirrorScope(
             int partitionCount,
             Set<String> targets,
             Map<Integer, AdoptedPrefix> adoptedPrefixes,
-            long retentionMs,
+
             int initialPartitionCount) {}
 
     public static MirrorScope of(String site, MirrorConfig config, TopicCatalog catalog) {
@@ -64,7 +61,6 @@ public record MirrorScope(
                                 topic.partitionCount(),
                                 findTargets(config, site, name),
                                 Map.of(),
-                                topic.getRetentionMs(),
                                 0)));
         catalog.remoteTopics()
                 .forEach((name, topic) -> topics.put(
@@ -82,7 +78,6 @@ public record MirrorScope(
                                                 topic.origin().name())
                                         : Set.of(),
                                 topic.adoptedPrefixes(),
-                                getCopyRetentionMs(config, site, topic.origin()),
                                 topic.getInitialPartitionCount())));
         Set<String> unadoptedCopies = catalog.excludedTopics().keySet().stream()
                 .filter(name -> config.migration().adoptTopics()
@@ -97,13 +92,6 @@ public record MirrorScope(
                 catalog.excludedTopics().keySet(),
                 new StreamsDetector(catalog),
                 config);
-    }
-
-    private static long getCopyRetentionMs(MirrorConfig config, String site, OriginTopic origin) {
-        String override =
-                config.topics().getOverrides(site, origin.name()).getOrDefault(TopicConfig.RETENTION_MS_CONFIG, "");
-        long retentionMs = NumberUtils.toLong(override.strip(), origin.getRetentionMs());
-        return retentionMs < 0 ? Long.MAX_VALUE : retentionMs;
     }
 
     /** Returns the local names of the topics that were added, changed or removed since {@code previous}. */
