@@ -7,4 +7,5 @@
 
 **Cause.** Probable, from reading the code: the located position has leader epoch -1, so `Checkpoint.isAtOrAfter` does not order it after North's commit.
 
-**Test.** None.
+**Test.** `OpenOriginHistoryBugsTest.commitAmongAdoptedRecordsReachesTheOriginAfterAMove` is expected to fail; its control without the trigger passes.
+It needs a member that leaves directly after its commit. One that stays for 1 s translates correctly, so the leader epoch alone does not explain the loss.

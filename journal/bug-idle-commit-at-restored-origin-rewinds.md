@@ -7,4 +7,4 @@ A move to East is `diverged`, and repeats 120 records. Without the unchanged com
 
 **Cause.** Not traced.
 
-**Test.** None.
+**Test.** `OpenOriginHistoryBugsTest.copyFollowsAGroupThatFirstCommitsItsRestoredOffset` is expected to fail; its control without the trigger passes.

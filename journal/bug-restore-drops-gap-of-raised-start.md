@@ -9,4 +9,4 @@ It then reads them at North, and East advances to 42, although it holds the unre
 **Cause.** Not traced. An unchecked guess: Harbor's checkpoint has passed the lost tail, and shortens the gap of North's commit without regard to its own gap.
 The copies had found the divergence before the commits.
 
-**Test.** None.
+**Test.** `OpenOriginHistoryBugsTest.commitAtARestoredOriginKeepsTheGapOfARaisedStart` is expected to fail; its control without the trigger passes.

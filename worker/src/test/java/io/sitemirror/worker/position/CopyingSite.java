@@ -1,12 +1,15 @@
 package io.sitemirror.worker.position;
 
 import io.sitemirror.client.OriginPartition;
+import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.offsetsync.SimulatedOffsetSyncs;
 import io.sitemirror.worker.progress.SimulatedProgress;
 import io.sitemirror.worker.sink.SimulatedSink;
 import io.sitemirror.worker.status.CheckpointStatus;
 import io.sitemirror.worker.status.Problem;
+import io.sitemirror.worker.testing.SimulatedLog;
+import io.sitemirror.worker.topic.AdoptedPrefix;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
@@ -36,6 +39,9 @@ final class CopyingSite extends AbstractSite {
     /** Whether a new stream starts at its origin's log start, instead of at offset 0 with a loss. */
     boolean feedStartsAtLogStart;
 
+    /** Whether a stream reports a divergence if its position is beyond the end of its leader epoch. */
+    boolean feedValidatesEpoch;
+
     /** Whether no records arrive, as in a backlog. Checkpoints still do. */
     boolean feedStalled;
 
@@ -45,6 +51,7 @@ final class CopyingSite extends AbstractSite {
     private final Map<String, OriginTopic> originTopics = new TreeMap<>();
     private final Map<String, RemoteTopic> copies = new TreeMap<>();
     private final Map<OriginPartition, NumberedLog> logs = new LinkedHashMap<>();
+    private final Map<String, Map<Integer, AdoptedPrefix>> adoptedPrefixes = new HashMap<>();
     private final SimulatedProgress progress = new SimulatedProgress();
     private final Map<Worker, Supplier<List<CheckpointStatus>>> reportedStatus = new HashMap<>();
     private final CopyingMesh mesh;
@@ -142,6 +149,17 @@ final class CopyingSite extends AbstractSite {
         return List.copyOf(copies.keySet());
     }
 
+    /** Creates the copy of a single-partition topic with the origin's present records, as MirrorMaker 2 writes them. */
+    void adoptCopy(OriginPartition partition) {
+        SimulatedLog origin = mesh.getSite(partition.site()).findLog(partition).log;
+        createPartitions(partition.site(), partition.topic(), 1);
+        NumberedLog copy = findLog(partition);
+        origin.getRecordHistory().forEach(record -> copy.log.appendRecords(List.of(record)));
+        OriginPosition originEnd =
+                new OriginPosition(origin.getTopicId(), OriginPosition.UNKNOWN_EPOCH, origin.getEndOffset());
+        adoptedPrefixes.put(copy.partition.topic(), Map.of(0, new AdoptedPrefix(copy.log.getEndOffset(), originEnd)));
+    }
+
     void deleteCopy(String copyName) {
         copies.remove(copyName);
         logs.values().removeIf(log -> log.partition.topic().equals(copyName));
@@ -159,7 +177,9 @@ final class CopyingSite extends AbstractSite {
                     String copyName = OriginPartition.getRemoteTopicName(origin.name, topic.name());
                     Uuid copyId = createPartitions(origin.name, topic.name(), topic.partitionCount());
                     copies.put(
-                            copyName, new RemoteTopic(topic, copyName, copyId, topic.partitionCount(), 1 << 20, true));
+                            copyName,
+                            new RemoteTopic(topic, copyName, copyId, topic.partitionCount(), 1 << 20, true)
+                                    .withAdoptedPrefixes(adoptedPrefixes.getOrDefault(copyName, Map.of())));
                 }
             }
         }

@@ -59,6 +59,13 @@ final class NumberedLog {
         }
     }
 
+    /** Appends {@code count} records to an origin, each in its own batch. */
+    void appendRecords(int count) {
+        int firstIndex = getEndIndex();
+        IntStream.range(firstIndex, firstIndex + count)
+                .forEach(index -> log.appendRecords(List.of(createRecord(index))));
+    }
+
     /** Returns the number of records that the log has received, and checks that each arrived once and in order. */
     int getEndIndex() {
         if (readOffset < log.getEndOffset()) {
@@ -82,6 +89,15 @@ final class NumberedLog {
         log.restoreSnapshot(offset);
         entries.removeIf(entry -> entry.offset() >= offset);
         readOffset = Math.min(readOffset, offset);
+    }
+
+    /** Loses the records from {@code index} on. The next ones reuse their offsets in a new leader epoch, but not their indexes. */
+    void truncateTail(int index) {
+        int endIndex = getEndIndex();
+        readOffset = toOffset(index);
+        log.truncate(readOffset);
+        Entry lastRetained = getEntry(index - 1);
+        entries.subList(index, endIndex).replaceAll(lost -> lastRetained);
     }
 
     int getEndIndexAt(long timeNanos) {

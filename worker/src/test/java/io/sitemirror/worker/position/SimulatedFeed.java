@@ -90,6 +90,15 @@ record SimulatedFeed(CopyingMesh mesh, CopyingSite target, Scheduler process) im
                 listener.onRecordsLost(firstLostOffset, position);
                 return;
             }
+            if (target.feedValidatesEpoch && position.leaderEpoch() != OriginPosition.UNKNOWN_EPOCH) {
+                long previousOffset = position.offset();
+                long epochEndOffset = log.findEpochEnd(position.leaderEpoch()).offset();
+                if (epochEndOffset < previousOffset) {
+                    position = new OriginPosition(position.topicId(), position.leaderEpoch(), epochEndOffset);
+                    listener.onDivergence(previousOffset, position);
+                    return;
+                }
+            }
             List<OriginRecord> records = new ArrayList<>();
             List<LogBatch> batches = log.getBatches(position.offset(), MAX_BLOCK_BATCH_COUNT);
             int size = 0;
