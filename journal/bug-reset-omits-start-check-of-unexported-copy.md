@@ -10,4 +10,4 @@ Fixed. **Found by** an independent test of operator tools.
 
 **Test.** `ResetOffsetsIT.refusesBothEndsOfACopyThatNoLongerFollowsItsOrigin`. The removed site has no test.
 
-**Cost.** Such a reset needs `--allow-incomplete`. Without that option, the command always reads the catalog.
+**Cost.** Such a reset needs `--allow-incomplete`. The first version [always read the catalog](bug-reset-of-origin-topic-needs-catalog.md).

@@ -8,6 +8,7 @@ import io.sitemirror.worker.kafka.TimestampSearch;
 import io.sitemirror.worker.status.Table;
 import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
+import io.sitemirror.worker.topic.catalog.CatalogLog;
 import io.sitemirror.worker.verify.CopyStartCheck;
 import io.sitemirror.worker.verify.CopyVerifier;
 import io.sitemirror.worker.verify.DigestService;
@@ -28,6 +29,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.IsolationLevel;
@@ -108,7 +110,7 @@ final class ResetOffsetsCommand implements Callable<Integer> {
                     .distinct()
                     .flatMap(topic -> listPartitions(consumer, topic))
                     .toList();
-            Set<TopicPartition> checkedCopies = allowIncomplete ? Set.of() : findCopies(site, partitions);
+            Set<TopicPartition> checkedCopies = allowIncomplete ? Set.of() : findCopies(site, consumer, partitions);
             Map<TopicPartition, Long> offsets = findOffsets(site, consumer, partitions, checkedCopies);
             checkCopyStarts(site, consumer, offsets, checkedCopies);
             if (execute) {
@@ -212,8 +214,12 @@ final class ResetOffsetsCommand implements Callable<Integer> {
     }
 
     /** Only the catalog knows the copies of a removed site, and it lacks those that are not adopted yet. */
-    private static Set<TopicPartition> findCopies(LocalSite site, List<TopicPartition> partitions) throws IOException {
-        Set<String> copyNames = site.readCatalog().remoteTopics().keySet();
+    static Set<TopicPartition> findCopies(LocalSite site, Consumer<?, ?> consumer, List<TopicPartition> partitions)
+            throws IOException {
+        boolean needsCatalog =
+                partitions.stream().anyMatch(partition -> partition.topic().contains("."))
+                        && !consumer.partitionsFor(CatalogLog.TOPIC).isEmpty();
+        Set<String> copyNames = needsCatalog ? site.readCatalog().remoteTopics().keySet() : Set.of();
         return partitions.stream()
                 .filter(partition -> copyNames.contains(partition.topic())
                         || site.getOtherSites().stream()
