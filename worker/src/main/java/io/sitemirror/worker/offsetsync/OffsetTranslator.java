@@ -166,4 +166,7 @@ public interface OffsetTranslator {
     long findLogEnd(TopicPartition partition, long nanoTime);
 
     void setChangeListener(ChangeListener listener);
+
+    /** Runs {@code listener} in the task that applies a catalog, so that the caller's topic IDs are never older than these. */
+    default void setCatalogListener(Runnable listener) {}
 }

@@ -9,6 +9,7 @@ import io.sitemirror.worker.kafka.PartitionMaps;
 import io.sitemirror.worker.link.Requests;
 import io.sitemirror.worker.link.Service;
 import io.sitemirror.worker.link.Transport;
+import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.position.exchange.ExportSession;
 import io.sitemirror.worker.position.exchange.ImportDelayMonitor;
 import io.sitemirror.worker.position.exchange.SiteImporter;
@@ -78,6 +79,7 @@ final class PositionMirror {
     private final String site;
     private final Scheduler scheduler;
     private final TickTimer tickTimer;
+    private final OffsetTranslator offsets;
     private final Transport transport;
     private final Membership membership;
     private final ObservableValue<MirrorConfig> config;
@@ -108,6 +110,7 @@ final class PositionMirror {
         this.config = config;
         this.catalog = catalog;
         scheduler = context.scheduler();
+        offsets = context.offsets();
         tickTimer = new TickTimer(scheduler, this::runTick);
         startTimeMs = scheduler.getCurrentTimeMillis();
         tickNanos = scheduler.getNanoTime();
@@ -136,6 +139,8 @@ final class PositionMirror {
         });
         registrations.add(config.subscribe(scheduler, unused -> applyConfiguration()));
         registrations.add(catalog.subscribe(scheduler, unused -> applyConfiguration()));
+        offsets.setCatalogListener(this::applyConfiguration);
+        registrations.add(() -> offsets.setCatalogListener(() -> {}));
         registrations.add(membership.getAssignments().subscribe(scheduler, unused -> tickTimer.requestTick()));
         tickTimer.startTicks();
         applyConfiguration();

@@ -48,6 +48,9 @@ final class CopyingSite extends AbstractSite {
     /** Whether producers, consumers and workers are down. */
     boolean dark;
 
+    /** Runs on the publishing thread when a catalog has been passed to a worker's translator, but not to its position mirror. */
+    Runnable catalogPublicationHook = () -> {};
+
     private final Map<String, OriginTopic> originTopics = new TreeMap<>();
     private final Map<String, RemoteTopic> copies = new TreeMap<>();
     private final Map<OriginPartition, NumberedLog> logs = new LinkedHashMap<>();
@@ -82,6 +85,7 @@ final class CopyingSite extends AbstractSite {
         reportedStatus.put(
                 worker,
                 progress.startTracker(name, worker.membership, worker.process, () -> worker.mirror.getStatus()));
+        catalog.subscribe(Runnable::run, unused -> catalogPublicationHook.run());
         return syncs.translator;
     }
 
@@ -132,6 +136,14 @@ final class CopyingSite extends AbstractSite {
         Uuid topicId = createPartitions(name, topic, partitionCount);
         originTopics.put(topic, new OriginTopic(name, topic, topicId, partitionCount, topicConfigs));
         producedTopics.add(topic);
+    }
+
+    /** Replaces the origin topic {@code topic} by one with an empty partition. No feed follows that, so they must be stalled. */
+    void recreateTopic(String topic) {
+        originTopics.remove(topic);
+        logs.values().removeIf(log -> log.partition.topic().equals(topic));
+        coordinator.deleteTopic(topic);
+        addPartition(topic);
     }
 
     void produceRecords() {

@@ -56,7 +56,6 @@ public final class SiteTranslator implements OffsetTranslator {
     private final LeaderEpochs leaderEpochs;
     private final EpochMonitor epochMonitor;
     private final SyncStore store;
-    private final ObservableValue<TopicCatalog> catalog;
     private final HeaderCache.Budget headerBudget;
     private final ProblemRegistry problems;
     private final Map<TopicPartition, PartitionTranslator> translators = PartitionMaps.createMap();
@@ -70,7 +69,12 @@ public final class SiteTranslator implements OffsetTranslator {
     private Map<TopicPartition, Boolean> changedPartitions = PartitionMaps.createMap();
 
     private ChangeListener changeListener = (partition, invalidated) -> {};
+    private Runnable catalogListener = () -> {};
 
+    /** The applied catalog. Another thread may have published a later one. */
+    private TopicCatalog catalog;
+
+    private boolean preloading;
     private boolean topicCheckScheduled;
     private long metadataUpdateNanos;
     /** When the metadata that the translators have applied was requested. */
@@ -90,7 +94,7 @@ public final class SiteTranslator implements OffsetTranslator {
         this.leaderEpochs = leaderEpochs;
         this.epochMonitor = epochMonitor;
         this.store = store;
-        this.catalog = catalog;
+        this.catalog = catalog.get();
         this.headerBudget = headerBudget;
         this.problems = problems;
         metadataUpdateNanos = scheduler.getNanoTime();
@@ -111,9 +115,9 @@ public final class SiteTranslator implements OffsetTranslator {
 
     /** Creates the translators in advance, because mass first commits or a takeover need thousands at once. */
     public void startPreloading() {
-        catalog.subscribe(scheduler, topics -> {
-            topics.exportedTopics().forEach((name, topic) -> preloadTopic(name, topic.partitionCount()));
-            topics.remoteTopics().forEach((name, topic) -> preloadTopic(name, topic.partitionCount()));
+        scheduler.execute(() -> {
+            preloading = true;
+            preloadTopics();
         });
     }
 
@@ -187,7 +191,7 @@ public final class SiteTranslator implements OffsetTranslator {
 
     @Override
     public Map<String, List<CopyEnd>> listUnvalidatedEnds(Predicate<String> siteFilter, int maxCountPerSite) {
-        return unvalidatedCopies.listEnds(catalog.get(), siteFilter, maxCountPerSite);
+        return unvalidatedCopies.listEnds(catalog, siteFilter, maxCountPerSite);
     }
 
     @Override
@@ -202,7 +206,7 @@ public final class SiteTranslator implements OffsetTranslator {
 
     @Override
     public Map<String, List<AdoptedRecord>> listAdoptedPositions(Predicate<String> siteFilter, int maxCountPerSite) {
-        return adoptedCopies.listPositions(catalog.get(), siteFilter, maxCountPerSite);
+        return adoptedCopies.listPositions(catalog, siteFilter, maxCountPerSite);
     }
 
     @Override
@@ -302,6 +306,11 @@ public final class SiteTranslator implements OffsetTranslator {
         changeListener = listener;
     }
 
+    @Override
+    public void setCatalogListener(Runnable listener) {
+        catalogListener = listener;
+    }
+
     private @Nullable PartitionTranslator getTranslator(TopicPartition partition) {
         PartitionTranslator translator = translators.get(partition);
         if (translator == null) {
@@ -309,6 +318,11 @@ public final class SiteTranslator implements OffsetTranslator {
         }
         translator.markUsed();
         return translator;
+    }
+
+    private void preloadTopics() {
+        catalog.exportedTopics().forEach((name, topic) -> preloadTopic(name, topic.partitionCount()));
+        catalog.remoteTopics().forEach((name, topic) -> preloadTopic(name, topic.partitionCount()));
     }
 
     private void preloadTopic(String topic, int partitionCount) {
@@ -324,9 +338,8 @@ public final class SiteTranslator implements OffsetTranslator {
     }
 
     private @Nullable PartitionTranslator createTranslator(TopicPartition partition) {
-        TopicCatalog topics = catalog.get();
-        RemoteTopic remoteTopic = topics.remoteTopics().get(partition.topic());
-        Uuid topicId = findTopicId(topics, partition.topic());
+        RemoteTopic remoteTopic = catalog.remoteTopics().get(partition.topic());
+        Uuid topicId = findTopicId(catalog, partition.topic());
         if (topicId == null) {
             deferredPartitions.add(partition);
             return null;
@@ -360,6 +373,7 @@ public final class SiteTranslator implements OffsetTranslator {
     }
 
     private void applyCatalog(TopicCatalog topics) {
+        catalog = topics;
         for (PartitionTranslator translator : List.copyOf(translators.values())) {
             TopicIdPartition partition = translator.getPartition();
             RemoteTopic remoteTopic = topics.remoteTopics().get(partition.topic());
@@ -381,6 +395,10 @@ public final class SiteTranslator implements OffsetTranslator {
             }
         }
         notifyDeferredPartitions();
+        if (preloading) {
+            preloadTopics();
+        }
+        catalogListener.run();
     }
 
     private void forEachTranslator(List<CopyId> copies, Consumer<CopyTranslator> action) {

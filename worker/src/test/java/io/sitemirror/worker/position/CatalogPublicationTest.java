@@ -1,0 +1,49 @@
+package io.sitemirror.worker.position;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sitemirror.client.OriginPartition;
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.position.model.Checkpoint;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The thread that publishes a catalog is preempted between its subscribers, while the position thread runs. */
+class CatalogPublicationTest {
+    private static final String GROUP = "billing";
+    private static final OriginPartition PARTITION = new OriginPartition("north", "orders", 0);
+
+    private final CopyingMesh mesh = new CopyingMesh(1);
+    private final CopyingSite north = mesh.getSite("north");
+    private final CopyingSite harbor = mesh.getSite("harbor");
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100, 200})
+    void exportsAFirstCommitThatPrecedesTheCatalogOfARecreatedTopic(int preemptionMs) {
+        north.addPartition(PARTITION.topic());
+        mesh.advanceSeconds(15);
+        mesh.sites.forEach(site -> site.feedStalled = true);
+
+        north.recreateTopic(PARTITION.topic());
+        NumberedLog origin = north.findLog(PARTITION);
+        origin.appendRecords(100);
+        north.coordinator.setSubscribedTopics(GROUP, List.of(PARTITION.topic()));
+        north.coordinator.commitOffset(GROUP, origin.partition, new OffsetAndMetadata(30, Optional.of(0), ""));
+        north.coordinator.setSubscribedTopics(GROUP, List.of());
+        mesh.simulation.advanceTime(Duration.ofMillis(500));
+        north.catalogPublicationHook = () -> mesh.simulation.advanceTime(Duration.ofMillis(preemptionMs));
+        north.reconcileTopics();
+        mesh.advanceSeconds(10);
+
+        assertThat(harbor.workers.stream()
+                        .flatMap(worker -> worker.mirror.getRunningShards().stream())
+                        .flatMap(shard -> shard.state.getPositions(harbor.findLog(PARTITION).partition).stream())
+                        .flatMap(position -> position.getCheckpoints().stream())
+                        .map(Checkpoint::position))
+                .containsExactly(new OriginPosition(origin.log.getTopicId(), 0, 30));
+    }
+}
