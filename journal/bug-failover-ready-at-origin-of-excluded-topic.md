@@ -10,4 +10,4 @@ Fixed. **Found by** an independent test of operator tools.
 
 **Test.** `FailoverEvidenceTest.groupOfAnExcludedTopicIsPartlyMirroredAtItsOrigin`.
 
-**Cost.** A group of such topics is `partly mirrored` at the origin even if it has never left.
+**Cost.** It also refused [a group that had never left](bug-gate-refuses-unmoved-group-of-excluded-topic.md).

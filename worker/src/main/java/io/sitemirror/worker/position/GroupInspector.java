@@ -271,13 +271,7 @@ final class GroupInspector {
             }
         }
         sources.removeAll(Set.of("", scope.site()));
-        // No other site describes a group of which it exports nothing to this one.
-        if (!scope.exportsGroup(group, scope.site())
-                && group.positions.keySet().stream()
-                        .anyMatch(partition -> scope.includesPartition(partition)
-                                || scope.excludedTopics().contains(partition.topic()))) {
-            summary.setPartlyMirrored(true);
-        }
+        describeExclusion(group, summary);
         return summary.setDeletedRecordCount(countDeletedRecords(raisedPositions))
                 .addAllSources(sources)
                 .addAllConflictSites(conflictSites)
@@ -290,6 +284,36 @@ final class GroupInspector {
                 .addAllMissingTopics(firstMissingPartitions.keySet())
                 .putAllFirstMissingPartitions(firstMissingPartitions)
                 .build();
+    }
+
+    /** No other site describes a group of which it exports nothing to this one. */
+    private void describeExclusion(GroupState group, GroupSummary.Builder summary) {
+        if (scope.exportsGroup(group, scope.site())) {
+            return;
+        }
+        List<TopicPartition> excluded = group.positions.keySet().stream()
+                .filter(partition -> scope.includesPartition(partition)
+                        || scope.excludedTopics().contains(partition.topic()))
+                .toList();
+        if (!excluded.isEmpty()) {
+            summary.setOnlyOriginsExcluded(!summary.getPartlyMirrored()
+                            && excluded.stream().map(TopicPartition::topic).noneMatch(scope::isCopyName))
+                    .setPartlyMirrored(true);
+        }
+    }
+
+    /** Returns whether {@code group} has members, or a commit that no translation has replaced, in a copy of {@code origin}. */
+    boolean hasRunInCopy(GroupState group, String origin) {
+        String prefix = OriginPartition.getRemoteTopicName(origin, "");
+        return group.positions.values().stream()
+                .filter(position -> position.partition.topic().startsWith(prefix))
+                .filter(position -> group.included || position.hasCheckpoints())
+                .anyMatch(position -> {
+                    CheckpointVersion own = position.findVersion(scope.site());
+                    return position.isSubscribed()
+                            || position.hasOwnCommit()
+                            || (own != null && own.kind() != CheckpointVersion.Kind.SEED && !own.passive());
+                });
     }
 
     /** A seed has the same state whether or not the log still starts at it. */

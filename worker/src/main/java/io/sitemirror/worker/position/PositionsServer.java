@@ -184,6 +184,14 @@ final class PositionsServer implements Requests.Handler {
             response.addShards(shard.id.index());
             GroupInspector inspector = new GroupInspector(
                     shard, context.offsets(), catalog.get(), context.scheduler().getNanoTime());
+            if (!peerSite.equals(site)) {
+                response.addCopyReadersBuilder()
+                        .setSite(site)
+                        .addAllGroups(shard.state.groups.values().stream()
+                                .filter(group -> selector.test(group.name) && inspector.hasRunInCopy(group, peerSite))
+                                .map(group -> group.name)
+                                .toList());
+            }
             for (GroupState group : shard.state.groups.values()) {
                 if (request.getIncludeMembers()
                         && group.included
@@ -339,22 +347,29 @@ final class PositionsServer implements Requests.Handler {
                         .map(WorkerInfo::address)
                         .distinct()
                         .map(address -> decodeResponse(sendRequest.apply(address, bytes))))
-                .thenApply(merged -> {
-                    boolean complete = !owners.isEmpty()
-                            && coversRequest(Set.copyOf(merged.getShardsList()), owners.size(), request);
-                    return PositionsResponse.newBuilder()
-                            .addSites(name)
-                            .addAllCompleteSites(complete ? List.of(name) : List.of())
-                            .setError(merged.getError())
-                            .addAllGroups(merged.getGroupsList().stream()
-                                    .filter(group -> group.getSite().equals(name))
-                                    .toList())
-                            .build();
-                });
+                .thenApply(merged -> createSiteResponse(name, merged, owners.size(), request));
+    }
+
+    /** Returns what a command learns from the {@code merged} responses of the workers of site {@code name}. */
+    static PositionsResponse createSiteResponse(
+            String name, PositionsResponse merged, int shardCount, PositionsRequest request) {
+        boolean complete = shardCount > 0 && coversRequest(Set.copyOf(merged.getShardsList()), shardCount, request);
+        return PositionsResponse.newBuilder()
+                .addSites(name)
+                .addAllCompleteSites(complete ? List.of(name) : List.of())
+                .setError(merged.getError())
+                .addAllCopyReaders(merged.getCopyReadersList().stream()
+                        .filter(readers -> readers.getSite().equals(name)
+                                && merged.getCopyReadersCount() == merged.getShardsCount())
+                        .toList())
+                .addAllGroups(merged.getGroupsList().stream()
+                        .filter(group -> group.getSite().equals(name))
+                        .toList())
+                .build();
     }
 
     /** Returns whether {@code shards} hold every group that {@code request} can select. */
-    static boolean coversRequest(Set<Integer> shards, int shardCount, PositionsRequest request) {
+    private static boolean coversRequest(Set<Integer> shards, int shardCount, PositionsRequest request) {
         Predicate<String> isCovered = group -> shards.contains(ClampedPosition.getGroupPartition(group, shardCount));
         return shards.size() == shardCount
                 || (request.hasGroup()

@@ -431,6 +431,35 @@ class FailoverEvidenceTest extends PositionScenario {
         assertThat(runFailover(north, "east").state()).isEqualTo(State.PARTLY_MIRRORED);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void groupThatHasNotLeftTheOriginOfAnExcludedTopicIsReadyThere(boolean hasRunAtEastBefore) {
+        if (hasRunAtEastBefore) {
+            east.commitPosition(READER, ORIGIN, 150);
+            mesh.advanceSeconds(15);
+        }
+        excludeTopicAfterACommit(/* atAllSites= */ true);
+        north.commitPosition(READER, ORIGIN, 300);
+
+        assertThat(runFailover(north, null).state()).isEqualTo(State.READY);
+        assertThat(runFailover(east, null).state()).isIn(State.ACTIVE_AT_SOURCE, State.PARTLY_MIRRORED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, false", "true, true", "false, false", "false, true"})
+    void groupThatContinuedInTheCopyOfAnExcludedTopicIsNotReadyAtItsOrigin(boolean atAllSites, boolean deleted) {
+        excludeTopicAfterACommit(atAllSites);
+        east.commitPosition(READER, ORIGIN, 100);
+        mesh.advanceSeconds(15);
+        if (deleted) {
+            east.coordinator.commitOffset(READER, east.getPartition(ORIGIN), null);
+        }
+
+        State state = runFailover(north, null).state();
+        assertThat(state)
+                .isIn(atAllSites ? List.of(State.PARTLY_MIRRORED) : List.of(State.PARTLY_MIRRORED, State.COPY_BEHIND));
+    }
+
     @Test
     void leavesAConflictOfASiteOtherThanTheSourceAndDoesNotWaitForIt() {
         createConflictWithReaderAtNorth();
@@ -466,6 +495,16 @@ class FailoverEvidenceTest extends PositionScenario {
         site.catalog.set(
                 new TopicCatalog(true, catalog.exportedTopics(), catalog.remoteTopics(), Map.of(topic, "excluded")));
         mesh.advanceSeconds(1);
+    }
+
+    private void excludeTopicAfterACommit(boolean atAllSites) {
+        north.commitPosition(READER, ORIGIN, 200);
+        mesh.advanceSeconds(15);
+        north.catalog.set(new TopicCatalog(true, Map.of(), Map.of(), Map.of("orders", "excluded")));
+        if (atAllSites) {
+            mesh.config.set(TestConfigs.createThreeSites("topics: {exclude: [orders]}"));
+        }
+        mesh.advanceSeconds(3);
     }
 
     private void runReader(SimulatedSite site, long position) {

@@ -157,15 +157,10 @@ record SimulatedCommands(AbstractMesh<?> mesh, Consumer<FailoverReport> onReport
         pending.forEach(Connection::close);
         PositionsResponse.Builder merged = PositionsResponse.newBuilder();
         responses.forEach((site, response) -> {
-            merged.addSites(site.name).addAllGroups(response.getGroupsList());
             SiteAssignment assignment = site.createAssignment();
-            if (assignment != null
-                    && PositionsServer.coversRequest(
-                            Set.copyOf(response.getShardsList()),
-                            assignment.positionOwners().size(),
-                            request)) {
-                merged.addCompleteSites(site.name);
-            }
+            int shardCount =
+                    assignment == null ? 0 : assignment.positionOwners().size();
+            merged.mergeFrom(PositionsServer.createSiteResponse(site.name, response.build(), shardCount, request));
         });
         return merged.build();
     }

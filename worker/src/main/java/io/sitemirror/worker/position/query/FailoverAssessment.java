@@ -1,6 +1,7 @@
 package io.sitemirror.worker.position.query;
 
 import io.sitemirror.worker.position.model.TranslationState;
+import io.sitemirror.worker.proto.CopyReaders;
 import io.sitemirror.worker.proto.GroupSummary;
 import io.sitemirror.worker.proto.PositionsResponse;
 import java.util.Arrays;
@@ -42,15 +43,20 @@ public record FailoverAssessment(
                 .toList();
         Map<String, List<GroupSummary>> summaries = response.getGroupsList().stream()
                 .collect(Collectors.groupingBy(GroupSummary::getGroup, TreeMap::new, Collectors.toList()));
+        Map<String, Set<String>> copyReaders = response.getCopyReadersList().stream()
+                .collect(Collectors.groupingBy(
+                        CopyReaders::getSite,
+                        Collectors.flatMapping(readers -> readers.getGroupsList().stream(), Collectors.toSet())));
         return new FailoverReport(
                 target,
                 unreachableSites,
                 summaries.entrySet().stream()
-                        .map(entry -> assessGroup(entry.getKey(), entry.getValue()))
+                        .map(entry -> assessGroup(entry.getKey(), entry.getValue(), copyReaders))
                         .toList());
     }
 
-    private FailoverReport.Group assessGroup(String group, List<GroupSummary> summaries) {
+    private FailoverReport.Group assessGroup(
+            String group, List<GroupSummary> summaries, Map<String, Set<String>> copyReaders) {
         GroupSummary reported = summaries.stream()
                 .filter(summary -> summary.getSite().equals(target))
                 .findFirst()
@@ -94,7 +100,8 @@ public record FailoverAssessment(
                 .clearRaisedUnreadTopics()
                 .addAllRaisedUnreadTopics(removeUnmatchedTopics(reported, summaries))
                 .setRewoundRecordCount(reported.getRewoundRecordCount() - countEmptyRewoundOffsets(reported, remotes))
-                .setPartlyMirrored(reported.getPartlyMirrored() || isOmittedBySource(reported, remotes))
+                .setPartlyMirrored((reported.getPartlyMirrored() && !hasStayedAtOrigin(reported, copyReaders))
+                        || isOmittedBySource(reported, remotes))
                 .build();
         List<String> sources =
                 local.getSourcesList().stream().filter(this::isSource).toList();
@@ -205,6 +212,15 @@ public record FailoverAssessment(
                 .toList();
         GroupSummary.Builder result = local.toBuilder().clearMissingTopics().addAllMissingTopics(awaitedTopics);
         return awaitedTopics.isEmpty() ? result.removePositionCounts(TranslationState.NO_PARTITION.name()) : result;
+    }
+
+    /** Returns whether every source confirms that a group of excluded topics has not continued in their copies. */
+    private boolean hasStayedAtOrigin(GroupSummary local, Map<String, Set<String>> copyReaders) {
+        return local.getOnlyOriginsExcluded()
+                && response.getSitesList().stream().filter(this::isSource).allMatch(site -> {
+                    Set<String> groups = copyReaders.get(site);
+                    return isReachable(site) && groups != null && !groups.contains(local.getGroup());
+                });
     }
 
     /** A source omits a group that it no longer exports, whose checkpoints at the target are then outdated. */

@@ -219,7 +219,7 @@ public record MirrorScope(
     }
 
     /** Returns whether {@code topic} has the name of a copy, even if it does not exist. */
-    boolean isCopyName(String topic) {
+    public boolean isCopyName(String topic) {
         return configuredSites.stream().anyMatch(origin -> !origin.equals(site) && topic.startsWith(origin + "."));
     }
 
