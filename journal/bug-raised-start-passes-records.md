@@ -56,7 +56,7 @@ A gap for both would freeze such an application's positions in plain use. But ti
 
 **Failed attempt.** In 45270bc7, a commit that started among records older than three quarters of `retention.ms` got a gap if the log start had passed its predecessor. That removed the skip.
 But an independent test showed a frozen position, and 160 of 200 repeats, for an application that deletes old records after each commit. Exempting a commit of exactly the log start passed that reproduction,
-and still failed `RaisedStartTest.deletionOfExpiredRecordsDirectlyAfterEachCommitHoldsNoSite`. The rule was undone. Without it, that test still ends one commit behind, for a cause that was not traced, and is expected to fail.
+and still failed `RaisedStartTest.deletionOfExpiredRecordsDirectlyAfterEachCommitHoldsNoSite`. The rule was undone. That failure had [another cause](bug-commit-of-log-start-loses-progress.md).
 
 ## Open
 

@@ -128,10 +128,7 @@ class RaisedStartTest {
             mesh.simulation.advanceTime(Duration.ofMillis(10_450));
         }
 
-        KnownBug.expectFailure(
-                "raised-start-passes-records",
-                "but was: 56",
-                () -> assertThat(fetchIndex("north")).isEqualTo(60));
+        assertThat(fetchIndex("north")).isEqualTo(60);
     }
 
     @Test

@@ -81,6 +81,21 @@ public record CopySearch(
         if (split == null) {
             return null;
         }
+        OffsetRange previous = split.previous();
+        if (previous != null
+                && offset == log.getStartOffset()
+                && previous.getCopyEndOffset() < Math.min(offset, split.getUnmappedEndOffset())
+                && map.findSegmentIndex(previous.copyOffset()) == map.findSegmentIndex(offset)) {
+            // The headers of the last records below the log start are deleted, but the first retained record has one.
+            RangeSplit nextSplit = findSplit(new SplitQuery.AtCopyOffset(offset + 1));
+            if (nextSplit == null) {
+                return null;
+            }
+            OffsetRange first = nextSplit.previous();
+            if (first != null && first.getCopyEndOffset() > offset) {
+                return convertOffset(offset, first);
+            }
+        }
         OriginPosition position = getOriginPosition(split, offset);
         OffsetRange next = split.next();
         boolean exact = next == null
