@@ -30,4 +30,4 @@ An independent test of this fix found two more cases, which fb9c3faa has too. No
 | Case | Cause | Test |
 |---|---|---|
 | A group starts on a raised position among adopted records, and the origin skips the 90 deleted ones | That position translates as diverged, not as raised | `raisedStartInThePrefixHasAGap`, expected to fail |
-| A group moves from the origin and commits among them. The origin keeps its offset, and `failover` reports no repeats. | [Not traced](bug-commit-among-adopted-records-is-lost.md) | `OpenOriginHistoryBugsTest`, expected to fail |
+| A group moves from the origin and commits among them. The origin keeps its offset. | [Fixed](bug-commit-among-adopted-records-is-lost.md) | `OriginHistoryMoveTest` |

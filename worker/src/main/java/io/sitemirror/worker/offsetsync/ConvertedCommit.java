@@ -61,6 +61,57 @@ public record ConvertedCommit(
                 .orElse(null);
     }
 
+    /** Returns the lost tail of which {@code loss} may have removed records, or null. A loss that follows a tail is in its replacement. */
+    public @Nullable OriginGap findLostTail(OriginGap loss) {
+        return streamGaps()
+                .skip(gaps == null ? 0 : Math.max(0, gaps.indexOf(loss)))
+                .filter(gap -> gap.overlapsLoss(loss))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Returns this commit at its last position in the history that ends with {@code tail}, whose offsets later records reuse. */
+    public ConvertedCommit limitToLostTail(@Nullable OriginGap tail) {
+        OriginPosition readEnd = tail == null ? null : findReadEnd(tail.end().topicId());
+        if (tail == null || readEnd == null) {
+            return this;
+        }
+        boolean inReplacement = readEnd.leaderEpoch() > tail.start().leaderEpoch()
+                && readEnd.offset() > tail.end().offset();
+        return new ConvertedCommit(
+                Objects.requireNonNullElse(findTailReadEnd(tail), inReplacement ? tail.end() : readEnd), exact, gaps);
+    }
+
+    /** Returns the position at which the consumer left the lost tail that has the point of divergence of {@code tail}, or null. */
+    public @Nullable OriginPosition findTailReadEnd(OriginGap tail) {
+        return streamGaps()
+                .filter(gap -> gap.isDivergence()
+                        && tail.isDivergence()
+                        && gap.end().topicId().equals(tail.end().topicId())
+                        && gap.end().offset() == tail.end().offset())
+                .map(OriginGap::start)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Returns the part of {@code loss} that none of {@code commits} has read, or null. It may be in the lost {@code tail}. */
+    public static @Nullable OriginGap findUnreadPart(
+            OriginGap loss, @Nullable OriginGap tail, List<ConvertedCommit> commits) {
+        OriginPosition start = loss.start();
+        OriginPosition end = loss.end();
+        for (ConvertedCommit commit : commits) {
+            OriginGap unread = commit.limitToLostTail(tail).findUnreadRange(end);
+            if (unread == null) {
+                return null;
+            }
+            start = unread.start().offset() > start.offset() ? unread.start() : start;
+            end = unread.end();
+        }
+        OriginGap result =
+                new OriginGap(start, new OriginPosition(end.topicId(), OriginPosition.UNKNOWN_EPOCH, end.offset()));
+        return loss.isRetentionLoss() && result.isRetentionLoss() ? result : null;
+    }
+
     /** Returns whether {@code gap} is a retention loss, all of whose records the consumer has read. */
     public boolean hasReadLoss(OriginGap gap) {
         if (!gap.isRetentionLoss()) {
@@ -103,14 +154,18 @@ public record ConvertedCommit(
         return withGaps(Stream.concat(Stream.of(gap), streamGaps()));
     }
 
-    /** Adds the retention losses among {@code candidates} that end by this position, unless it has them already. */
+    /** Adds the retention losses among {@code candidates} that end by this position or in a passed lost tail, unless it has them already. */
     public ConvertedCommit addPassedLosses(List<OriginGap> candidates) {
         List<OriginGap> result = new ArrayList<>(streamGaps().toList());
         for (OriginGap loss : candidates) {
             OriginPosition readEnd = findReadEnd(loss.end().topicId());
+            OriginGap tail = findLostTail(loss);
             if (loss.isRetentionLoss()
                     && readEnd != null
-                    && loss.end().offset() <= readEnd.offset()
+                    && loss.end().offset()
+                            <= Math.max(
+                                    readEnd.offset(),
+                                    tail == null ? 0 : tail.start().offset())
                     && result.stream().noneMatch(gap -> gap.containsLoss(loss))) {
                 // A gap's start marks all before it as read, except the gaps that precede it in the list.
                 int index = 0;

@@ -19,7 +19,12 @@ public record OriginGap(OriginPosition start, OriginPosition end) {
 
     /** Returns whether the origin lost the records from {@code end} up to {@code start}, and {@code end} is known. */
     public boolean isLostTail() {
-        return start.topicId().equals(end.topicId()) && end.leaderEpoch() >= 0 && end.offset() < start.offset();
+        return isDivergence() && end.offset() < start.offset();
+    }
+
+    /** Like {@link #isLostTail}, but {@code start} can precede all lost records. */
+    boolean isDivergence() {
+        return start.topicId().equals(end.topicId()) && end.leaderEpoch() >= 0 && end.offset() <= start.offset();
     }
 
     boolean containsLoss(OriginGap loss) {
@@ -27,6 +32,15 @@ public record OriginGap(OriginPosition start, OriginPosition end) {
                 && end.topicId().equals(loss.end.topicId())
                 && start.offset() <= loss.start.offset()
                 && loss.end.offset() <= end.offset();
+    }
+
+    /** Returns whether this is a lost tail, and {@code loss} may have removed some of its records. */
+    boolean overlapsLoss(OriginGap loss) {
+        return isLostTail()
+                && loss.isRetentionLoss()
+                && startsAfter(loss)
+                && loss.start.leaderEpoch() <= start.leaderEpoch()
+                && loss.end.offset() > end.offset();
     }
 
     boolean startsAfter(OriginGap other) {

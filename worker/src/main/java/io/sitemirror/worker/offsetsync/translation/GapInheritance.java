@@ -84,7 +84,7 @@ final class GapInheritance {
 
     private List<OriginGap> findGaps() {
         for (ConvertedCommit commit : previous) {
-            Objects.requireNonNullElse(commit.gaps(), List.<OriginGap>of()).forEach(this::addGap);
+            getGaps(commit).forEach(gap -> addGap(commit, gap));
             addReadEnd(commit.position());
         }
         // A gap's start marks all before it as read, except the gaps that precede it in the list.
@@ -95,32 +95,40 @@ final class GapInheritance {
                 .toList();
     }
 
-    private void addGap(OriginGap gap) {
+    private void addGap(ConvertedCommit commit, OriginGap gap) {
         if (!gap.start().topicId().equals(gap.end().topicId())) {
             addReadEnd(gap.start());
             addLoss(new OriginGap(getTopicStart(gap.end().topicId()), gap.end()));
         } else if (gap.isRetentionLoss()) {
             addLoss(gap);
         } else {
-            internalGaps.merge(gap.end(), gap, BinaryOperator.maxBy(START_ORDER));
+            internalGaps.merge(gap.end(), endAtUnreadLoss(commit, gap), BinaryOperator.maxBy(START_ORDER));
         }
+    }
+
+    /** Returns {@code tail} up to its first record that the group has read at no site. The origin has other records there. */
+    private OriginGap endAtUnreadLoss(ConvertedCommit commit, OriginGap tail) {
+        for (OriginGap loss : getGaps(commit)) {
+            OriginGap unread = tail.equals(commit.findLostTail(loss))
+                    ? ConvertedCommit.findUnreadPart(loss, tail, previous)
+                    : null;
+            if (unread != null && unread.end().offset() > tail.end().offset()) {
+                return new OriginGap(
+                        unread.start().offset() < tail.end().offset() ? tail.end() : unread.start(), tail.end());
+            }
+        }
+        return tail;
     }
 
     /** Adds the part of {@code loss} that the group has read at no site, and cannot read here. */
     private void addLoss(OriginGap loss) {
-        OriginPosition start = loss.start();
-        long endOffset = loss.end().offset();
-        if (start.topicId().equals(topicId)) {
-            endOffset = Math.min(endOffset, logStartOffset);
+        OriginGap unread = ConvertedCommit.findUnreadPart(loss, null, previous);
+        if (unread == null) {
+            return;
         }
-        for (ConvertedCommit commit : previous) {
-            OriginGap unread = commit.findUnreadRange(loss.end());
-            if (unread == null) {
-                return;
-            }
-            start = unread.start().offset() > start.offset() ? unread.start() : start;
-            endOffset = Math.min(endOffset, unread.end().offset());
-        }
+        OriginPosition start = unread.start();
+        long endOffset =
+                Math.min(unread.end().offset(), start.topicId().equals(topicId) ? logStartOffset : Long.MAX_VALUE);
         if (start.offset() < endOffset) {
             OriginPosition end = new OriginPosition(start.topicId(), OriginPosition.UNKNOWN_EPOCH, endOffset);
             internalGaps.merge(end, new OriginGap(start, end), BinaryOperator.maxBy(START_ORDER));
@@ -134,6 +142,10 @@ final class GapInheritance {
                     new OriginGap(position, getTopicStart(topicId)),
                     BinaryOperator.maxBy(START_ORDER));
         }
+    }
+
+    private static List<OriginGap> getGaps(ConvertedCommit commit) {
+        return Objects.requireNonNullElse(commit.gaps(), List.of());
     }
 
     private static OriginPosition getTopicStart(Uuid topicId) {

@@ -60,7 +60,9 @@ final class TranslationSelector {
         }
         for (int index = candidates.size() - 1; index >= 0 && takesFurthest(merge); index--) {
             for (int otherIndex = 0; otherIndex < candidates.size(); otherIndex++) {
-                if (otherIndex != index && hasReached(candidates.get(otherIndex), candidates.get(index))) {
+                if (otherIndex != index
+                        && hasReached(candidates.get(otherIndex), candidates.get(index))
+                        && !isAdoptedCommit(position, candidates.get(index))) {
                     candidates.remove(index);
                     break;
                 }
@@ -191,7 +193,8 @@ final class TranslationSelector {
         if (gaps == null || gaps.isEmpty() || position.mergeVersions().isIndependent()) {
             return gaps;
         }
-        List<ConvertedCommit> others = position.getCheckpoints().stream()
+        Map<String, ConvertedCommit> others = new LinkedHashMap<>();
+        position.getCheckpoints().stream()
                 .filter(other -> !other.getSite().equals(checkpoint.getSite())
                         && other.version().kind() == CheckpointVersion.Kind.COMMIT
                         && other.version()
@@ -199,20 +202,31 @@ final class TranslationSelector {
                                 .rewinds()
                                 .equals(checkpoint.version().lineage().rewinds()))
                 .filter(other -> isInLocalHistory(position, other))
-                .map(Checkpoint::toConvertedCommit)
-                .toList();
+                .forEach(other -> others.put(other.getSite(), other.toConvertedCommit()));
+        // The origin has only the replacement of a lost tail.
+        boolean mayHoldLostTail = !state.getScope().isOrigin(position.partition);
+        ConvertedCommit commit = checkpoint.toConvertedCommit();
         return gaps.stream()
-                .filter(gap -> others.stream().noneMatch(other -> other.hasReadLoss(gap)))
+                .filter(gap -> others.values().stream()
+                        .map(other -> other.limitToLostTail(mayHoldLostTail ? commit.findLostTail(gap) : null))
+                        .noneMatch(other -> other.hasReadLoss(gap)))
                 .map(gap -> gap.start().equals(checkpoint.position()) ? gap : shortenGap(gap, others))
                 .toList();
     }
 
-    private static OriginGap shortenGap(OriginGap gap, List<ConvertedCommit> others) {
+    private OriginGap shortenGap(OriginGap gap, Map<String, ConvertedCommit> commitsBySite) {
         OriginGap result = gap;
-        for (ConvertedCommit other : others) {
+        for (ConvertedCommit other : commitsBySite.values()) {
             result = other.shortenGap(result);
         }
-        return result;
+        // This site does not hold the records that its own commit has passed unread.
+        ConvertedCommit own = commitsBySite.get(state.getScope().site());
+        OriginPosition readEnd = own == null ? null : own.findTailReadEnd(result);
+        return readEnd != null
+                        && readEnd.offset() > result.start().offset()
+                        && readEnd.leaderEpoch() >= result.start().leaderEpoch()
+                ? new OriginGap(readEnd, result.end())
+                : result;
     }
 
     /** A position in a lost tail has not read the records that replaced it, whatever its offset. */
@@ -223,6 +237,14 @@ final class TranslationSelector {
 
     private static boolean takesFurthest(MergeResult merge) {
         return !merge.isIndependent() && merge.getKind() != CheckpointVersion.Kind.SEED;
+    }
+
+    /** Until the origin has located a local commit among adopted records, only its local offset shows how far it is. */
+    private boolean isAdoptedCommit(PositionState position, Checkpoint checkpoint) {
+        return position.hasOwnCommit()
+                && checkpoint.getSite().equals(state.getScope().site())
+                && !checkpoint.version().details().foreign()
+                && state.getScope().isAmongAdoptedRecords(position.partition, position.getCommittedOffset());
     }
 
     private static boolean hasReached(Checkpoint checkpoint, Checkpoint other) {

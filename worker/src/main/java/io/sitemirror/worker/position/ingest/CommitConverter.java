@@ -136,6 +136,23 @@ public final class CommitConverter {
                 return true;
             }
         }
+        Checkpoint regained = findRegainedCheckpoint(position, commit, converted);
+        if (regained != null) {
+            LocalPosition translation = offsets.toLocal(
+                    position.partition,
+                    regained.position(),
+                    regained.version().details().gaps());
+            if (translation == null) {
+                state.suspendPosition(position);
+                return false;
+            }
+            if (commit.offset() == translation.offset()
+                    ? commit.metadata().equals(regained.metadata())
+                    : commit.offset() < translation.offset() && translation.kind() == LocalPosition.Kind.DIVERGED) {
+                state.recovery.discardRepeatedCommit(position, commit);
+                return true;
+            }
+        }
         state.applyConversion(position, commit, converted);
         position.watchLogStart(offsets, clock);
         if (!converted.exact()
@@ -144,6 +161,24 @@ public final class CommitConverter {
             offsets.locateAdoptedCommit(position.partition, commit.offset());
         }
         return true;
+    }
+
+    /**
+     * Returns this origin's checkpoint if {@code commit} has replaced its translation without a rewind, as after a restore.
+     * The other sites hold a further position than a commit that has not passed that translation.
+     */
+    private @Nullable Checkpoint findRegainedCheckpoint(
+            PositionState position, PositionState.LocalCommit commit, ConvertedCommit converted) {
+        Checkpoint own = position.findCheckpoint(state.getScope().site());
+        return own != null
+                        && own.version().getRun() != commit.version().getRun()
+                        && own.version().kind() == CheckpointVersion.Kind.COMMIT
+                        && !own.version().passive()
+                        && own.version().lineage().equals(commit.version().lineage())
+                        && own.position().offset() >= converted.position().offset()
+                        && state.recovery.isOriginCheckpoint(position, own)
+                ? own
+                : null;
     }
 
     private @Nullable ConvertedCommit convertCommit(

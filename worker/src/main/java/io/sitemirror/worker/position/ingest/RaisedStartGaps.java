@@ -42,9 +42,9 @@ public record RaisedStartGaps(OffsetTranslator offsets, TopicPartition partition
     @Nullable
     public ConvertedCommit addGaps(ConvertedCommit commit, long offset, List<OriginPosition> starts) {
         List<OriginGap> candidates = new ArrayList<>();
-        for (Checkpoint checkpoint : previous) {
-            candidates.addAll(getGaps(checkpoint.toConvertedCommit()));
-        }
+        List<ConvertedCommit> previousCommits =
+                previous.stream().map(Checkpoint::toConvertedCommit).toList();
+        previousCommits.forEach(other -> candidates.addAll(getGaps(other)));
         for (OriginPosition start : starts) {
             long endOffset = findRaisedOriginOffset(start, commit, offset);
             if (endOffset == PENDING) {
@@ -54,7 +54,7 @@ public record RaisedStartGaps(OffsetTranslator offsets, TopicPartition partition
         }
         ConvertedCommit result = commit;
         for (OriginGap candidate : candidates) {
-            OriginGap loss = findUnreadPart(candidate);
+            OriginGap loss = ConvertedCommit.findUnreadPart(candidate, commit.findLostTail(candidate), previousCommits);
             if (loss == null) {
                 continue;
             }
@@ -130,21 +130,6 @@ public record RaisedStartGaps(OffsetTranslator offsets, TopicPartition partition
         }
         long minOffset = before.topicId().equals(start.topicId()) ? before.offset() : 0;
         return Math.min(after.offset(), Math.max(minOffset, after.offset() - 1));
-    }
-
-    /** Returns the part of {@code gap} that the group has read at no site, or null if that is no retention loss. */
-    private @Nullable OriginGap findUnreadPart(OriginGap gap) {
-        OriginGap result = gap;
-        for (Checkpoint checkpoint : previous) {
-            OriginGap unread = checkpoint.toConvertedCommit().findUnreadRange(result.end());
-            if (unread == null || !result.isRetentionLoss()) {
-                return null;
-            }
-            result = createLoss(
-                    unread.start().offset() > result.start().offset() ? unread.start() : result.start(),
-                    unread.end().offset());
-        }
-        return result.isRetentionLoss() ? result : null;
     }
 
     private static OriginGap createLoss(OriginPosition start, long endOffset) {

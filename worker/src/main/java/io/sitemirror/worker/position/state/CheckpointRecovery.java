@@ -305,6 +305,19 @@ public final class CheckpointRecovery {
                 && topic.originId().equals(checkpoint.position().topicId());
     }
 
+    /** Treats the unconverted {@code commit} as an outdated translation, because it repeats progress that this site has lost. */
+    public void discardRepeatedCommit(PositionState position, PositionState.LocalCommit commit) {
+        position.finishConversion(commit);
+        if (position.getUnconvertedCommit() == null) {
+            position.discardUnconvertedCommits();
+            position.markCommitOutdated();
+            state.requestStore(position);
+            state.requestEvaluation(position);
+            state.positionsToExport.add(position);
+            resumeRecovery(position);
+        }
+    }
+
     /** Merges the returned checkpoint that waited for a commit which has now been converted or replaced. */
     void resumeRecovery(PositionState position) {
         Checkpoint returned = returnedCheckpoints.isEmpty() ? null : returnedCheckpoints.remove(position);

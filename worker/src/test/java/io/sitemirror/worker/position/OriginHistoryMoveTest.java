@@ -3,7 +3,6 @@ package io.sitemirror.worker.position;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginPartition;
-import io.sitemirror.testing.KnownBug;
 import io.sitemirror.worker.kafka.group.GroupRecord;
 import io.sitemirror.worker.position.session.ShardId;
 import io.sitemirror.worker.testing.SimulatedLog;
@@ -13,8 +12,8 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Positions in copies that hold a lost tail or adopted records. Each open bug has a control without its trigger. */
-class OpenOriginHistoryBugsTest {
+/** Positions in copies that hold a lost tail or adopted records. */
+class OriginHistoryMoveTest {
     private static final String GROUP = "billing";
     private static final OriginPartition PARTITION = new OriginPartition("north", "orders", 0);
     private static final int BACKUP_END_INDEX = 20;
@@ -44,10 +43,51 @@ class OpenOriginHistoryBugsTest {
 
         runConsumer(north, endIndex);
 
-        KnownBug.expectFailure(
-                "restore-drops-gap-of-raised-start",
-                "but was: " + endIndex,
-                () -> assertThat(fetchIndex(east)).isEqualTo(BACKUP_END_INDEX));
+        assertThat(fetchIndex(east)).isEqualTo(BACKUP_END_INDEX);
+    }
+
+    @Test
+    void laterMovesKeepTheGapInTheLostTailAndDoNotHoldTheOrigin() {
+        int endIndex = restoreAfterRaisedStart();
+        runConsumer(north, endIndex);
+
+        runConsumer(harbor, endIndex + 3);
+        assertThat(List.of(north, east)).map(this::fetchIndex).containsExactly(endIndex + 3, BACKUP_END_INDEX);
+
+        runConsumer(north, endIndex + 6);
+        assertThat(List.of(harbor, east)).map(this::fetchIndex).containsExactly(endIndex + 6, BACKUP_END_INDEX);
+
+        runConsumer(east, endIndex + 8);
+        runConsumer(north, endIndex + 10);
+        assertThat(mesh.sites).map(this::fetchIndex).containsOnly(endIndex + 10);
+    }
+
+    @Test
+    void commitAtALowerOffsetOfTheReplacementKeepsTheGapOfARaisedStart() {
+        raiseStartInTail().run();
+        int endIndex = produceRecords(5);
+
+        runConsumer(harbor, endIndex);
+
+        assertThat(fetchIndex(east)).isEqualTo(BACKUP_END_INDEX);
+    }
+
+    @Test
+    void commitBeforeTheDivergenceIsKnownKeepsTheGapOfARaisedStart() {
+        Runnable restore = raiseStartInTail();
+        harbor.feedStalled = true;
+        restore.run();
+        NumberedLog origin = north.findLog(PARTITION);
+        origin.appendRecords(20);
+        runConsumer(north, origin.getEndIndex());
+        harbor.feedStalled = false;
+        int endIndex = produceRecords(10);
+
+        runConsumer(north, endIndex - 5);
+        assertThat(fetchIndex(east)).isEqualTo(BACKUP_END_INDEX);
+
+        runConsumer(harbor, endIndex);
+        assertThat(fetchIndex(east)).isEqualTo(BACKUP_END_INDEX);
     }
 
     @Test
@@ -68,10 +108,37 @@ class OpenOriginHistoryBugsTest {
 
         runConsumer(north, endIndex);
 
-        KnownBug.expectFailure(
-                "idle-commit-at-restored-origin-rewinds",
-                "but was: " + BACKUP_END_INDEX,
-                () -> assertThat(fetchIndex(east)).isEqualTo(endIndex));
+        assertThat(fetchIndex(east)).isEqualTo(endIndex);
+    }
+
+    @Test
+    void copyFollowsAMemberThatRereadsRecordsBeforeTheLostTail() {
+        int tailEndIndex = produceRecords(40);
+        north.coordinator.setSubscribedTopics(GROUP, List.of(PARTITION.topic()));
+        commitIndex(north, 10);
+        mesh.advanceSeconds(15);
+        Runnable restore = backUpNorth();
+        runConsumer(north, tailEndIndex);
+        restore.run();
+        north.coordinator.setSubscribedTopics(GROUP, List.of(PARTITION.topic()));
+        assertThat(fetchIndex(north)).isEqualTo(10);
+
+        commitIndex(north, 15);
+        int endIndex = produceRecords(100);
+        runConsumer(north, endIndex);
+
+        assertThat(fetchIndex(east)).isEqualTo(endIndex);
+    }
+
+    @Test
+    void rewindAtARestoredOriginReachesTheCopies() {
+        restoreAfterReadingTail();
+        runConsumer(north, BACKUP_END_INDEX);
+        assertThat(fetchIndex(east)).isEqualTo(40);
+
+        runConsumer(north, 5);
+
+        assertThat(mesh.sites).map(this::fetchIndex).containsOnly(5);
     }
 
     @Test
@@ -91,24 +158,58 @@ class OpenOriginHistoryBugsTest {
 
         runConsumer(east, 60, 0);
 
-        KnownBug.expectFailure(
-                "commit-among-adopted-records-is-lost",
-                "but was: 10",
-                () -> assertThat(fetchIndex(north)).isEqualTo(60));
+        assertThat(mesh.sites).map(this::fetchIndex).containsOnly(60);
+    }
+
+    @Test
+    void commitAmongAdoptedRecordsIsKeptWhileTheOriginIsUnreachable() {
+        adoptRecordsAtEast();
+        runConsumer(north, 10);
+        north.killWorkers();
+
+        runConsumer(east, 60);
+        east.killWorkers();
+        east.restoreWorkers();
+        mesh.advanceSeconds(30);
+        assertThat(fetchIndex(east)).isEqualTo(60);
+
+        north.restoreWorkers();
+        mesh.advanceSeconds(30);
+        assertThat(mesh.sites).map(this::fetchIndex).containsOnly(60);
+    }
+
+    @Test
+    void furtherCommitAtTheOriginReplacesOneAmongAdoptedRecords() {
+        adoptRecordsAtEast();
+        runConsumer(north, 10);
+        runConsumer(east, 60, 0);
+
+        runConsumer(north, 90);
+
+        assertThat(mesh.sites).map(this::fetchIndex).containsOnly(90);
     }
 
     /** Returns the index up to which the group has read the replacement at Harbor. */
     private int restoreAfterRaisedStart() {
-        int tailEndIndex = produceRecords(30);
-        Runnable restore = commitAndBackUpNorth();
-        NumberedLog copy = harbor.findLog(PARTITION);
-        copy.log.deleteRecordsBefore(copy.getEntry(tailEndIndex - 1).offset());
-        mesh.advanceSeconds(14);
-        runConsumer(harbor, tailEndIndex);
-        restore.run();
+        raiseStartInTail().run();
         int endIndex = produceRecords(30) - 10;
         runConsumer(harbor, endIndex);
         return endIndex;
+    }
+
+    /** The group reads only the last of ten records at Harbor. Returns the task that makes North lose them. */
+    private Runnable raiseStartInTail() {
+        int tailEndIndex = produceRecords(30);
+        Runnable restore = commitAndBackUpNorth();
+        deleteRecordsBefore(harbor, tailEndIndex - 1);
+        runConsumer(harbor, tailEndIndex);
+        return restore;
+    }
+
+    private void deleteRecordsBefore(CopyingSite site, int index) {
+        NumberedLog log = site.findLog(PARTITION);
+        log.log.deleteRecordsBefore(log.getEntry(index).offset());
+        mesh.advanceSeconds(14);
     }
 
     private void restoreAfterReadingTail() {
@@ -121,6 +222,10 @@ class OpenOriginHistoryBugsTest {
     /** Returns the task that restores the backup. */
     private Runnable commitAndBackUpNorth() {
         runConsumer(north, BACKUP_END_INDEX);
+        return backUpNorth();
+    }
+
+    private Runnable backUpNorth() {
         SimulatedLog stateLog = north.coordinator.getLog(ShardId.STATE_TOPIC, GROUP);
         long stateEndOffset = stateLog.getEndOffset();
         long commitsEndOffset =
@@ -164,14 +269,19 @@ class OpenOriginHistoryBugsTest {
         NumberedLog log = site.findLog(PARTITION);
         site.coordinator.setSubscribedTopics(GROUP, List.of(log.partition.topic()));
         mesh.advanceSeconds(1);
+        commitIndex(site, index);
+        mesh.advanceSeconds(leaveDelaySeconds);
+        site.coordinator.setSubscribedTopics(GROUP, List.of());
+        mesh.advanceSeconds(30);
+    }
+
+    private void commitIndex(CopyingSite site, int index) {
+        NumberedLog log = site.findLog(PARTITION);
         site.coordinator.commitOffset(
                 GROUP,
                 log.partition,
                 new OffsetAndMetadata(
                         log.toOffset(index), Optional.of(log.getEntry(index - 1).leaderEpoch()), ""));
-        mesh.advanceSeconds(leaveDelaySeconds);
-        site.coordinator.setSubscribedTopics(GROUP, List.of());
-        mesh.advanceSeconds(30);
     }
 
     private int fetchIndex(CopyingSite site) {
