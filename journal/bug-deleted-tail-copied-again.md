@@ -24,9 +24,4 @@ Three kills of a real worker, each followed by `DeleteRecords`, repeated 21, 55 
 **What remains.** The records are still copied again if one of those conditions fails, the state has expired, as it does within 10 minutes of old timestamps, or no record of that producer epoch was stored.
 `OpenSinkBugsTest.copiesOnceIfACrashedOwnersLastRecordsAreDeleted` is expected to fail.
 
-## A deletion can hide a truncation
-
-With truncations too, the new simulation skipped records, with and without the fix. A copy loses its last record in an unclean election, and a successor writes its marker at that offset, but crashes before it stores its syncs.
-Both are then deleted. Kafka also deletes the ends of old leader epochs, so the log and the syncs equal those of a clean election followed by the deletion.
-The first history needs the record again, and the second does not. Only the producer state differs, until it expires or the marker replaces it; comparing it was not attempted.
-`OffsetSyncScenarioTest.resumesAtATruncationThatADeletionHasHidden` is expected to fail.
+With truncations too, the simulation skipped records, with and without the fix: [a deletion can hide a truncation](bug-deletion-hides-truncation.md).

@@ -53,6 +53,11 @@ public interface PartitionRecorder {
     /** Returns the copy offset at which the stored syncs ended when this recorder was opened. */
     long getStoredEndOffset();
 
+    /** Returns null unless the resume position is from stored syncs whose leader epoch is deleted from the copy. */
+    default @Nullable DeletedEpochEnd getDeletedEpochEnd() {
+        return null;
+    }
+
     /**
      * Records that the stream starts or restarts at {@code position}: the first start, a point of divergence, or the
      * start of a new incarnation of the origin topic.

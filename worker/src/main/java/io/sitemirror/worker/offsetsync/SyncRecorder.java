@@ -1,7 +1,9 @@
 package io.sitemirror.worker.offsetsync;
 
 import io.sitemirror.client.OriginHeader;
+import io.sitemirror.worker.kafka.fetch.ProducerState;
 import io.sitemirror.worker.runtime.Cancellable;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.apache.kafka.common.TopicIdPartition;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,7 @@ public interface SyncRecorder {
      * @param fenceOffset offset of the caller's fence marker
      * @param fenceLeaderEpoch partition leader epoch of that marker's batch
      * @param copiedEndOffset origin headers from this offset on are not those of copied records
+     * @param producerStates the leader's producer states before the marker
      */
     Cancellable open(
             TopicIdPartition partition,
@@ -29,5 +32,6 @@ public interface SyncRecorder {
             int fenceLeaderEpoch,
             long copiedEndOffset,
             @Nullable DeletedRecord deletedRecord,
+            Map<Long, ProducerState> producerStates,
             Consumer<PartitionRecorder> onOpen);
 }

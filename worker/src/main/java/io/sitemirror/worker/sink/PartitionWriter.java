@@ -10,6 +10,7 @@ import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.worker.kafka.fetch.GuardedLogReader;
 import io.sitemirror.worker.kafka.produce.PartitionAppender;
 import io.sitemirror.worker.kafka.produce.ProduceBatch;
+import io.sitemirror.worker.offsetsync.DeletedEpochEnd;
 import io.sitemirror.worker.offsetsync.PartitionRecorder;
 import io.sitemirror.worker.runtime.Backoff;
 import io.sitemirror.worker.runtime.Cancellable;
@@ -110,6 +111,7 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
     private long copyEndOffset;
     private long misplacedOffset = -1;
     private boolean adoptionProbed;
+    private boolean truncationReported;
 
     PartitionWriter(
             SinkContext context,
@@ -278,7 +280,8 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
     @Override
     public void onFenced(FenceScan.Result fence) {
         problems.reportForeignRecord(fence.tail().getForeignOffset());
-        if (fence.end().offset() <= acknowledgedEndOffset) {
+        truncationReported = fence.end().offset() <= acknowledgedEndOffset;
+        if (truncationReported) {
             problems.reportCopyTruncated(fence.tail().getCopiedEndOffset(), acknowledgedEndOffset);
             acknowledgedEndOffset = 0;
         }
@@ -307,6 +310,7 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
         openCopy = new OpenCopy(new FencedLog(scope, fence, startNanos, problems, this), recorder, lastRecord);
         misplacedOffset = -1;
         reportDuplicates(fence, recorder);
+        reportDeletedEpochEnd(fence, recorder.getDeletedEpochEnd());
         fence.recordLastRecord(recorder);
         // At an unchanged position, the record that failed is still the next one.
         if (queue.seekTo(recorder.getResumePosition(), lastRecord)) {
@@ -405,6 +409,21 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
                     recorder.getStoredEndOffset(),
                     fence.deletedEndOffset(),
                     context.scheduler().getNanoTime());
+        }
+    }
+
+    /** The leader of an idle copy that retention has emptied changes without an incident. */
+    private void reportDeletedEpochEnd(FenceScan.Result fence, @Nullable DeletedEpochEnd end) {
+        if (end == null) {
+            return;
+        }
+        if (end.hasLostRecords() && !truncationReported) {
+            problems.reportCopyTruncated(end.validEndOffset(), end.storedEndOffset());
+        }
+        if (!end.verified()
+                && (end.endMoved()
+                        || fence.hasEntryAfter(context.scheduler().getCurrentTimeMillis() - settings.retentionMs()))) {
+            problems.reportUnverifiedCopy(end.validEndOffset());
         }
     }
 

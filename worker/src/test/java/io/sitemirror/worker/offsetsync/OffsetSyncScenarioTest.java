@@ -101,8 +101,9 @@ class OffsetSyncScenarioTest extends SyncScenario {
 
         takeOver();
 
+        assertThat(recorder.getDeletedEpochEnd()).isEqualTo(new DeletedEpochEnd(11, 11, false, false));
         expectFailure(
-                "deleted-tail-copied-again",
+                "deletion-hides-truncation",
                 "resume position",
                 () -> assertThat(recorder.getResumePosition())
                         .as("resume position")

@@ -86,6 +86,7 @@ class OffsetSyncsIT {
                         0,
                         RECORD_COUNT,
                         null,
+                        Map.of(),
                         recorder -> resumePosition.complete(recorder.getResumePosition())));
         assertThat(resumePosition).succeedsWithin(TIMEOUT).isEqualTo(createPosition(2 * RECORD_COUNT - 1));
         OffsetTranslator firstTranslator = syncs.createTranslator(eventLoop, reader);
@@ -127,7 +128,7 @@ class OffsetSyncsIT {
     void recreatesAndRefillsADeletedSyncTopic() throws Exception {
         appendRecords(copy.topicPartition());
         eventLoop.execute(() -> syncs.createRecorder(eventLoop, reader)
-                .open(copy, RECORD_COUNT - 1, 0, RECORD_COUNT, null, recorder -> {}));
+                .open(copy, RECORD_COUNT - 1, 0, RECORD_COUNT, null, Map.of(), recorder -> {}));
         OffsetTranslator translator = syncs.createTranslator(eventLoop, reader);
         awaitResult(() -> translator.toOrigin(copy.topicPartition(), 1, 0), createPosition(1));
         Uuid deletedId = describeSyncTopic().topicId();

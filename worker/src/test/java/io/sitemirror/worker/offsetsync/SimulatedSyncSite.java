@@ -146,6 +146,7 @@ final class SimulatedSyncSite {
                     log.getLeaderEpoch(),
                     copiedEndOffset,
                     deletedRecord,
+                    Map.of(),
                     onOpen);
         }
 

@@ -9,6 +9,7 @@ import io.sitemirror.worker.kafka.fetch.LogCursor;
 import io.sitemirror.worker.kafka.fetch.LogListener;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.kafka.fetch.LogReader;
+import io.sitemirror.worker.kafka.fetch.ProducerState;
 import io.sitemirror.worker.offsetsync.PartitionRecorder;
 import io.sitemirror.worker.offsetsync.StoredTail;
 import io.sitemirror.worker.offsetsync.SyncRecorder;
@@ -95,6 +96,7 @@ final class InMemorySyncs {
                     int fenceLeaderEpoch,
                     long copiedEndOffset,
                     DeletedRecord deletedRecord,
+                    Map<Long, ProducerState> producerStates,
                     Consumer<PartitionRecorder> onOpen) {
                 Recorder recorder = new Recorder(partition, fenceOffset, onOpen);
                 recorder.headerEndOffset = copiedEndOffset;

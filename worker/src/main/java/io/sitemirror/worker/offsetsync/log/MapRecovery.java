@@ -1,6 +1,8 @@
 package io.sitemirror.worker.offsetsync.log;
 
 import io.sitemirror.client.OriginHeader;
+import io.sitemirror.worker.kafka.fetch.ProducerState;
+import io.sitemirror.worker.offsetsync.DeletedEpochEnd;
 import io.sitemirror.worker.offsetsync.SyncRecorder.DeletedRecord;
 import io.sitemirror.worker.offsetsync.map.OffsetMap;
 import io.sitemirror.worker.offsetsync.map.OffsetMapBuilder;
@@ -8,6 +10,7 @@ import io.sitemirror.worker.offsetsync.map.OffsetRange;
 import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.topic.AdoptedPrefix;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -35,6 +38,8 @@ public final class MapRecovery implements Cancellable {
     private final Consumer<OffsetMapBuilder> onRecovered;
     private long copiedEndOffset = Long.MAX_VALUE;
     private @Nullable DeletedRecord deletedRecord;
+    private @Nullable Map<Long, ProducerState> producerStates;
+    private @Nullable DeletedEpochEnd deletedEpochEnd;
     private boolean endsWithMarker;
     private boolean skipsLongInterval;
     private boolean cancelled;
@@ -57,6 +62,16 @@ public final class MapRecovery implements Cancellable {
         deletedRecord = record;
     }
 
+    /** Lets {@code states} show a truncation below the log start. */
+    public void setProducerStates(Map<Long, ProducerState> states) {
+        producerStates = states;
+    }
+
+    /** Returns null unless the recovered map ends in a deleted leader epoch. Requires producer states. */
+    public @Nullable DeletedEpochEnd getDeletedEpochEnd() {
+        return deletedEpochEnd;
+    }
+
     public void ignoreHeadersFrom(long offset) {
         copiedEndOffset = offset;
     }
@@ -75,6 +90,7 @@ public final class MapRecovery implements Cancellable {
         if (cancelled) {
             return;
         }
+        deletedEpochEnd = null;
         int storedEpoch = storedMap.progress().localLeaderEpoch();
         reader.lookUpLogStart(logStartOffset -> reader.lookUpEpochEnd(leaderEpoch, epochEnd -> {
             long endOffset = Math.min(maxEndOffset, epochEnd.offset());
@@ -87,7 +103,11 @@ public final class MapRecovery implements Cancellable {
             } else {
                 reader.lookUpEpochEnd(storedEpoch, validEnd -> {
                     if (validEnd.leaderEpoch() == storedEpoch) {
-                        replayHeaders(storedMap, logStartOffset, validEnd.offset(), endOffset);
+                        replayHeaders(
+                                storedMap,
+                                logStartOffset,
+                                findValidEnd(storedMap, logStartOffset, validEnd.offset()),
+                                endOffset);
                     } else {
                         verifyLastRange(storedMap, logStartOffset, Math.min(validEnd.offset(), endOffset), endOffset);
                     }
@@ -100,6 +120,16 @@ public final class MapRecovery implements Cancellable {
     public void cancel() {
         cancelled = true;
         reader.cancelOperations();
+    }
+
+    /** An {@code epochEndOffset} at the log start is only an upper bound. */
+    private long findValidEnd(OffsetMap storedMap, long logStartOffset, long epochEndOffset) {
+        if (producerStates != null && logStartOffset > 0 && epochEndOffset <= logStartOffset) {
+            deletedEpochEnd = DeletedEpochEnd.find(storedMap, epochEndOffset, producerStates);
+        }
+        return deletedEpochEnd != null && deletedEpochEnd.hasLostRecords()
+                ? deletedEpochEnd.validEndOffset()
+                : epochEndOffset;
     }
 
     private void scheduleRetry(OffsetMap storedMap) {
@@ -221,6 +251,8 @@ public final class MapRecovery implements Cancellable {
             if (unknownOffset < copyOffset || followsDeletedOffsets) {
                 builder.skipTo(copyOffset);
             }
+            // The record's writer has already resumed after any truncation.
+            deletedEpochEnd = null;
             followsDeletedOffsets = false;
             unknownOffset = Long.MAX_VALUE;
             builder.restoreGaps(storedMap, copyOffset, header);

@@ -1,9 +1,13 @@
 package io.sitemirror.worker.offsetsync.store;
 
+import static java.util.Objects.requireNonNull;
+
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.kafka.fetch.LogReader;
+import io.sitemirror.worker.kafka.fetch.ProducerState;
+import io.sitemirror.worker.offsetsync.DeletedEpochEnd;
 import io.sitemirror.worker.offsetsync.PartitionRecorder;
 import io.sitemirror.worker.offsetsync.StoredTail;
 import io.sitemirror.worker.offsetsync.SyncRecorder;
@@ -101,10 +105,12 @@ public final class BatchingSyncRecorder implements SyncRecorder {
             int fenceLeaderEpoch,
             long copiedEndOffset,
             @Nullable DeletedRecord deletedRecord,
+            Map<Long, ProducerState> producerStates,
             Consumer<PartitionRecorder> onOpen) {
         Takeover takeover =
                 new Takeover(partition, new LogPosition(fenceLeaderEpoch, fenceOffset), copiedEndOffset, onOpen);
         takeover.deletedRecord = deletedRecord;
+        takeover.producerStates = producerStates;
         store.runWhenCaughtUp(takeover.shard, scheduler, takeover::recoverStoredMap, takeover::recoverFromLog);
         return takeover;
     }
@@ -154,6 +160,8 @@ public final class BatchingSyncRecorder implements SyncRecorder {
         private final PartitionReader storedMapReader;
         private final PartitionReader logOnlyReader;
         private @Nullable DeletedRecord deletedRecord;
+        private Map<Long, ProducerState> producerStates = Map.of();
+        private @Nullable MapRecovery lastRecovery;
         private @Nullable OpenPartition opened;
         private boolean recovering;
         private boolean stopped;
@@ -235,6 +243,8 @@ public final class BatchingSyncRecorder implements SyncRecorder {
             recovery.ignoreHeadersFrom(copiedEndOffset);
             recovery.expectFinalMarker();
             recovery.setDeletedRecord(deletedRecord);
+            recovery.setProducerStates(producerStates);
+            lastRecovery = recovery;
             return recovery;
         }
     }
@@ -249,6 +259,7 @@ public final class BatchingSyncRecorder implements SyncRecorder {
         private final long fenceOffset;
         private final OffsetMapBuilder builder;
         private final long storedEndOffset;
+        private final @Nullable DeletedEpochEnd deletedEpochEnd;
         private long sequence;
         private long reportedEndOffset;
         private boolean progressPending;
@@ -273,6 +284,7 @@ public final class BatchingSyncRecorder implements SyncRecorder {
                     builder.build(fenceLeaderEpoch, fenceOffset, 0).getRecordsEndOffset();
             this.builder = builder;
             this.storedEndOffset = getLatestMap(copy).progress().copyEndOffset();
+            this.deletedEpochEnd = requireNonNull(takeover.lastRecovery).getDeletedEpochEnd();
             this.reportedEndOffset = fenceOffset;
             this.restoreCheck = new RestoredCopyCheck(
                     new PartitionReader(scheduler, reader, takeover.partition, problems), store, this);
@@ -330,6 +342,11 @@ public final class BatchingSyncRecorder implements SyncRecorder {
         @Override
         public long getStoredEndOffset() {
             return storedEndOffset;
+        }
+
+        @Override
+        public @Nullable DeletedEpochEnd getDeletedEpochEnd() {
+            return deletedEpochEnd;
         }
 
         @Override

@@ -191,6 +191,7 @@ public final class PartitionTakeover implements Cancellable {
                         end.leaderEpoch(),
                         fence.tail().getCopiedEndOffset(),
                         deletedRecord,
+                        fence.plan().producerStates(),
                         scope.boundary().guardCallback(recorder -> {
                             recovered = true;
                             listener.onRecovered(scope, fence, startNanos, recorder);

@@ -29,6 +29,7 @@ public final class PartitionProblems {
     public static final String POSSIBLE_MISSED_TOMBSTONES = "possible_missed_tombstones";
     public static final String ORIGIN_RECREATED = "origin_recreated";
     public static final String COPY_TRUNCATED = "copy_truncated";
+    public static final String COPY_UNVERIFIED = "copy_unverified";
     public static final String DUPLICATE_RECORDS = "duplicate_records";
     public static final String POSSIBLE_DUPLICATES = "possible_duplicates";
 
@@ -166,6 +167,14 @@ public final class PartitionProblems {
                 "The copy lost its acknowledged offsets %d to %d. Their records are copied again."
                         .formatted(firstOffset, endOffset - 1),
                 "Run `sitemirror check` at this site and correct its durability settings.");
+    }
+
+    public void reportUnverifiedCopy(long endOffset) {
+        reportIncident(
+                COPY_UNVERIFIED,
+                "The copy changed its leader, and its offsets below %d were deleted before a worker compared them with the offset syncs. If that election was unclean, the records that it removed from them are not copied again."
+                        .formatted(endOffset),
+                "If the election was unclean and a consumer needs those records, read them at the origin, and run `sitemirror check` at this site. Otherwise no record is missing.");
     }
 
     public void reportDuplicates(String cause) {

@@ -1,0 +1,38 @@
+# A deletion hid a copy's truncation
+
+Partly fixed; the remainder is reported. **Found by** the sink simulation.
+
+**Symptom.** A copy loses its last records in an unclean election. A successor writes its marker at their offset, but crashes before it stores its syncs, and the copy is then emptied.
+The next owner resumed after the lost records, and reported nothing.
+
+**Cause.** Kafka deletes the ends of old leader epochs with their records, and then answers the log start as such an end. `MapRecovery` took that upper bound for the end.
+
+**Fix.** If the stored epoch ends at the log start, `DeletedEpochEnd` compares the stored sequence with the leader's producer state, which outlives deleted records and is rebuilt by a truncation.
+
+| State of the stored producer ID and epoch | Result |
+|---|---|
+| Has the stored sequence, or a later one | No record was lost |
+| Is behind by n, as after a claim | The last n records are copied again, with `copy_truncated`. If a marker precedes them, another ID's records may be lost too: `copy_unverified` |
+| Replaced by a fence, or expired | `copy_unverified` |
+
+An idle copy that retention has emptied is in the last row after each restart of its whole site. It is therefore not reported if the log ends where the syncs do, and no producer state is younger than the origin's retention.
+Entries that replaced lost records would then be that old, and the origin would have deleted those records too; or the entries have left no state, see below.
+
+**Test.** `HiddenTruncationTest` runs the production sink and syncs. Five of its seven cases failed without the fix, including the one that requires, in 1,000 histories, that a missing record is reported.
+
+**Cost.** No request. A copy that is emptied by `DeleteRecords` after a takeover, and changes its leader cleanly while it has no owner, can be reported needlessly.
+
+## What remains
+
+A fence starts a new producer epoch, which erases the sequence. These histories then leave equal logs, epoch ends, producer states and syncs:
+
+| Stored | Then | Required |
+|---|---|---|
+| Records up to offset 10 | A clean election; a fence at 11; a deletion up to 12 | Copy nothing again |
+| The same | Offset 10 is lost; two fences at 10 and 11; the same deletion | Copy one record again |
+
+The first history reaches the same producer epoch if one owner obtained an epoch and crashed. Any number of records can be lost that way, so repeating instead would mean copying the whole origin again after a clean election.
+Storing the sequence before each fence would separate them, but no takeover could then proceed while the syncs are unavailable.
+`HiddenTruncationTest.reportsTheCopyIfAFenceHasReplacedTheProducerState` and `OffsetSyncScenarioTest.resumesAtATruncationThatADeletionHasHidden` are expected to fail.
+
+The loss stays unreported only if exactly as many entries replaced the lost ones, and none has a producer state: the copy had no owner for `producer.id.expiration.ms`, or an application without idempotence wrote them.
