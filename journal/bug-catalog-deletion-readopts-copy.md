@@ -5,7 +5,7 @@ Without `adopt-topics`, copying stopped with `topic_name_collision`.
 
 **Cause.** Only the catalog stored the adopted prefix. A second adoption paired the current log end with MirrorMaker 2's old progress.
 
-**Fix.** `AdoptionBackup` keeps each adoption in `__sitemirror.adoptions` too, and a new catalog takes it from there. If both topics are deleted, `adopt-topics` is needed again,
+**Fix.** `CatalogBackup` keeps each adoption in `__sitemirror.adoptions` too, and a new catalog takes it from there. If both topics are deleted, `adopt-topics` is needed again,
 and the prefix then ends before the workers' records, which `CopiedStartSearch` finds.
 
 **Rejected.** Deriving everything from the log: a partition without a copied record does not show its origin offset, and MirrorMaker 2's progress may be deleted by then.

@@ -11,18 +11,19 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.common.TopicPartition;
 
 /** Reads the catalog once, for a command. */
 public final class CatalogReader {
     private CatalogReader() {}
 
     public static TopicCatalog readCatalog(RangeReader reader, String site, MirrorConfig config) {
-        return readState(reader).toCatalog(site, config);
+        return readState(reader, CatalogLog.PARTITION).toCatalog(site, config);
     }
 
-    static CatalogState readState(RangeReader reader) {
+    static CatalogState readState(RangeReader reader, TopicPartition partition) {
         Map<String, CatalogEntry> entries = new HashMap<>();
-        reader.readRanges(reader.getLogRanges(List.of(CatalogLog.PARTITION)), (partition, record) -> {
+        reader.readRanges(reader.getLogRanges(List.of(partition)), (unused, record) -> {
             applyRecord(entries, record);
             return true;
         });

@@ -16,8 +16,11 @@ import io.sitemirror.worker.topic.admin.BackgroundThread;
 import io.sitemirror.worker.topic.admin.InternalTopics;
 import io.sitemirror.worker.topic.admin.TopicAdmin;
 import io.sitemirror.worker.topic.admin.TopicConsumers;
+import io.sitemirror.worker.topic.catalog.CatalogEntry.Adoption;
 import io.sitemirror.worker.topic.catalog.CatalogEntry.ClusterBinding;
 import io.sitemirror.worker.topic.catalog.CatalogEntry.CompactionSuspension;
+import io.sitemirror.worker.topic.catalog.CatalogEntry.ImportedAcl;
+import io.sitemirror.worker.topic.catalog.CatalogEntry.Local;
 import io.sitemirror.worker.topic.catalog.CatalogEntry.RequiredBatchSize;
 import io.sitemirror.worker.topic.catalog.CatalogEntry.Site;
 import java.io.IOException;
@@ -47,6 +50,7 @@ import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,6 +60,9 @@ import org.slf4j.LoggerFactory;
  * Only the leader lists topics; every worker learns the result from this topic. Thread-safe.
  */
 public final class CatalogStore implements SiteRegistry, CopyRequirements, AutoCloseable {
+    public static final String IMPORTED_ACLS_TOPIC = TopicNames.INTERNAL_PREFIX + "imported-acls";
+
+    private static final String ADOPTIONS_TOPIC = TopicNames.INTERNAL_PREFIX + "adoptions";
     private static final Logger LOG = LoggerFactory.getLogger(CatalogStore.class);
     private static final String PROBLEM_KIND = "catalog_unavailable";
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(500);
@@ -80,7 +87,8 @@ public final class CatalogStore implements SiteRegistry, CopyRequirements, AutoC
     private final TopicAdmin admin;
     private final TopicConsumers consumers;
     private final CatalogLog log;
-    private final AdoptionBackup adoptionBackup;
+    private final CatalogBackup<Adoption> adoptionBackup;
+    private final CatalogBackup<ImportedAcl> aclBackup;
     private final ProblemRegistry problems;
     private volatile CatalogState state = CatalogState.EMPTY;
     private volatile Map<String, String> clusterIds = Map.of();
@@ -103,7 +111,8 @@ public final class CatalogStore implements SiteRegistry, CopyRequirements, AutoC
         this.clients = clients;
         consumers = new TopicConsumers(clients);
         log = new CatalogLog(clients, CatalogLog.TOPIC);
-        adoptionBackup = new AdoptionBackup(clients, internalTopics);
+        adoptionBackup = new CatalogBackup<>(ADOPTIONS_TOPIC, Adoption.class, clients, internalTopics);
+        aclBackup = new CatalogBackup<>(IMPORTED_ACLS_TOPIC, ImportedAcl.class, clients, internalTopics);
     }
 
     /** Starts loading the catalog, and stores the alias and the shard count if this is the site's first start. */
@@ -199,14 +208,56 @@ public final class CatalogStore implements SiteRegistry, CopyRequirements, AutoC
     /** Reads the entries from the brokers, which lack some of those in memory after a restore. */
     public CatalogState readStoredState() {
         try (RangeReader reader = new BrokerRangeReader(clients, IsolationLevel.READ_UNCOMMITTED)) {
-            return CatalogReader.readState(reader);
+            return CatalogReader.readState(reader, CatalogLog.PARTITION);
         }
     }
 
     /** Restores the adoptions of a deleted catalog, and backs up new ones. Only one thread may call this. */
     public void synchronizeAdoptions() {
-        updateEntries(adoptionBackup.findLostAdoptions(state), List.of());
-        adoptionBackup.storeAdoptions(state);
+        updateEntries(
+                adoptionBackup.loadEntries(state).stream()
+                        .filter(this::isLostAdoption)
+                        .toList(),
+                List.of());
+        adoptionBackup.updateEntries(state.getEntries(Adoption.class), List.of());
+    }
+
+    private boolean isLostAdoption(Adoption adoption) {
+        Local copy = state.getLocal(adoption.name());
+        return copy != null
+                && copy.topicId().equals(adoption.topicId())
+                && state.findAdoption(adoption.name(), adoption.topicId()) == null;
+    }
+
+    /**
+     * Restores the imported ACLs of a deleted catalog, until this one has the denial version of its first export. Only
+     * one thread may call this and {@link #backUpImportedAcls}.
+     */
+    public void restoreImportedAcls() {
+        if (state.entries().containsKey(CatalogEntry.DenialVersions.KEY)) {
+            return;
+        }
+        Uuid topicId;
+        try {
+            // The first listing follows the ACL step.
+            topicId = TopicAdmin.getResult(admin.describeTopic(IMPORTED_ACLS_TOPIC))
+                    .topicId();
+        } catch (UnknownTopicOrPartitionException e) {
+            return;
+        }
+        updateEntries(selectMissing(aclBackup.loadEntries(topicId)), List.of());
+    }
+
+    /** Makes the backup equal to the catalog's imported ACLs. Requires a completed {@link #restoreImportedAcls}. */
+    public void backUpImportedAcls() {
+        List<ImportedAcl> deletions = selectMissing(aclBackup.loadEntries(state));
+        aclBackup.updateEntries(state.getEntries(ImportedAcl.class), deletions);
+    }
+
+    private List<ImportedAcl> selectMissing(List<ImportedAcl> acls) {
+        return acls.stream()
+                .filter(acl -> !state.entries().containsKey(acl.getKey()))
+                .toList();
     }
 
     private synchronized void waitUntilPublished(long offset) {

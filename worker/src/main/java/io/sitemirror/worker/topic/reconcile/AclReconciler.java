@@ -6,6 +6,7 @@ import io.sitemirror.worker.topic.admin.TopicAdmin;
 import io.sitemirror.worker.topic.catalog.CatalogEntry.Copy;
 import io.sitemirror.worker.topic.catalog.CatalogEntry.ImportedAcl;
 import io.sitemirror.worker.topic.catalog.CatalogLog;
+import io.sitemirror.worker.topic.catalog.CatalogStore;
 import io.sitemirror.worker.topic.export.SiteExports;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -22,10 +23,12 @@ import org.apache.commons.lang3.StringUtils;
 import org.apache.commons.lang3.math.NumberUtils;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.CreateAclsResult;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclBindingFilter;
 import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.SecurityDisabledException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.resource.PatternType;
@@ -66,6 +69,7 @@ final class AclReconciler {
     }
 
     Result reconcileAcls(Map<String, SiteExports> exports) {
+        boolean restored = tryBackupOperation(context.store()::restoreImportedAcls);
         Map<AclBinding, ImportedAcl> importedAcls = context.store().getState().getEntries(ImportedAcl.class).stream()
                 .collect(Collectors.toMap(ImportedAcl::binding, entry -> entry));
         Map<AclBinding, ImportedAcl> expectedAcls = findExpectedAcls(exports, importedAcls);
@@ -78,7 +82,7 @@ final class AclReconciler {
             return createUnlistedResult(
                     exports, expectedAcls.keySet(), importedAcls.keySet(), !(e instanceof SecurityDisabledException));
         }
-        if (!isCatalogCurrent()) {
+        if (!restored || !isCatalogCurrent()) {
             return createUnlistedResult(exports, expectedAcls.keySet(), importedAcls.keySet(), true);
         }
 
@@ -122,6 +126,7 @@ final class AclReconciler {
         } catch (ApiException e) {
             reportFailure("Alter", e);
         }
+        tryBackupOperation(context.store()::backUpImportedAcls);
         Predicate<String> lacksDenial = createTopicMatcher(missingAcls.stream().filter(AclReconciler::isDenial));
         // A cluster can allow everyone to read a topic without ACLs.
         Predicate<String> lacksFirstAcl = createTopicMatcher(missingAcls.stream())
@@ -326,6 +331,23 @@ final class AclReconciler {
 
     private static boolean isDenial(AclBinding acl) {
         return acl.entry().permissionType() == AclPermissionType.DENY;
+    }
+
+    private boolean tryBackupOperation(Runnable operation) {
+        try {
+            operation.run();
+            return true;
+        } catch (InterruptException e) {
+            throw e;
+        } catch (KafkaException e) {
+            context.problems()
+                    .report(
+                            "acl_sync_failed",
+                            CatalogStore.IMPORTED_ACLS_TOPIC,
+                            "Cannot read or write the backup of the imported ACLs: " + e,
+                            "Check the brokers, and grant Read and Write on the topic; the operation is retried.");
+            return false;
+        }
     }
 
     private void reportFailure(String aclOperation, ApiException failure) {

@@ -112,6 +112,19 @@ final class ReconcilerFixture implements AutoCloseable {
         return new AclReconciler(context, admin).reconcileAcls(exports);
     }
 
+    /** Runs the ACL step of another leader, which has {@code otherStore}. */
+    AclReconciler.Result reconcileAcls(CatalogStore otherStore) {
+        ReconcilerContext otherContext = new ReconcilerContext(
+                "harbor",
+                config,
+                context.admin(),
+                otherStore,
+                context.problems(),
+                context.groupSubscriptions(),
+                context.nanoClock());
+        return new AclReconciler(otherContext, admin).reconcileAcls(exports);
+    }
+
     TopicCatalog getCatalog() {
         return store.getCatalog().get();
     }

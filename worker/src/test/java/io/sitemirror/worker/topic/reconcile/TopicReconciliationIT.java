@@ -30,6 +30,7 @@ import io.sitemirror.worker.topic.catalog.CatalogStore;
 import io.sitemirror.worker.topic.export.SiteExports;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -743,6 +744,43 @@ class TopicReconciliationIT {
         waitForAcls("User:rebuilt");
         harbor.runCyclesUntil(() -> assertThat(harbor.store.getState().getEntries(CatalogEntry.ImportedAcl.class))
                 .noneMatch(entry -> entry.binding().pattern().name().startsWith("rebuilt-")));
+    }
+
+    @Test
+    void importedAclsStayImportedAfterTheLossOfTheCatalog() {
+        AclBinding grant = createAcl(GROUP, "backup-imported", "backup", ALLOW, AclOperation.READ);
+        AclBinding localGrant = createAcl(GROUP, "backup-local", "backup", ALLOW, AclOperation.READ);
+        exportAcls("backup", grant, localGrant);
+        waitForAcls("User:backup", grant, localGrant);
+        waitForListing(CatalogStore.IMPORTED_ACLS_TOPIC);
+        exportAcls("backup", grant);
+        waitForAcls("User:backup", grant);
+        harbor.runCyclesUntil(() -> assertThat(harbor.store.getState().getEntries(CatalogEntry.ImportedAcl.class))
+                .noneMatch(entry -> entry.binding().equals(localGrant)));
+        storeAcl(localGrant);
+
+        List<CatalogEntry> lostEntries =
+                new ArrayList<>(harbor.store.getState().getEntries(CatalogEntry.ImportedAcl.class));
+        lostEntries.addAll(harbor.store.getState().getEntries(CatalogEntry.DenialVersions.class));
+        lostEntries.add(harbor.store.getState().getLocal(CatalogStore.IMPORTED_ACLS_TOPIC));
+        harbor.store.updateEntries(List.of(), lostEntries);
+        try (CatalogStore restarted = harbor.startStore("harbor", harbor.config)) {
+            assertThat(restarted.getIdentity()).succeedsWithin(TIMEOUT);
+            assertThat(harbor.reconcileAcls(restarted).exportedAcls().orElseThrow())
+                    .contains(localGrant)
+                    .doesNotContain(grant);
+        }
+        await().atMost(TIMEOUT)
+                .until(() -> harbor.store.getState().getEntries(CatalogEntry.ImportedAcl.class).stream()
+                        .anyMatch(entry -> entry.binding().equals(grant)));
+
+        exportAcls("backup");
+        waitForAcls("User:backup", localGrant);
+    }
+
+    private void waitForListing(String topic) {
+        harbor.runCyclesUntil(
+                () -> assertThat(harbor.store.getState().getLocal(topic)).isNotNull());
     }
 
     private void exportAcls(String catalogId, AclBinding... acls) {

@@ -1,0 +1,16 @@
+# Deleting a catalog made imported ACLs permanent
+
+**Suspected** from reading the code, and reproduced with real processes.
+
+**Symptom.** East's `__sitemirror.catalog` was deleted, and North then revoked a principal's Read on a topic and a group. East kept both grants. It also exported the group's, so Harbor kept it and North got it back.
+
+**Cause.** Only the catalog marked an ACL as imported. Without the mark it counts as an operator's, which is exported and never deleted.
+
+**Fix.** `CatalogBackup`, which already kept the adoptions, also keeps these marks in `__sitemirror.imported-acls`. A new catalog takes them from there before its first export.
+Until that succeeds, the site's ACLs count as unreadable. A failed write of the backup is reported as `acl_sync_failed`, and delays no revocation.
+
+**Rejected.** Marking every existing ACL that another site exports: two sites whose operators had created the same ACL would delete each other's.
+
+**Test.** `TopicReconciliationIT.importedAclsStayImportedAfterTheLossOfTheCatalog`
+
+**Cost and limits.** One more internal topic at a site that imports ACLs, written in the cycle of each change. Deleting both topics together leaves exactly the state of a first start among an operator's ACLs, which workers must not delete.
