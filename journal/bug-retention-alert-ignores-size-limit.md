@@ -20,4 +20,4 @@ Estimates fluctuate, and `predict_linear` multiplies a change by 72. The rule th
 
 **Test.** `FlowSummaryTest.marginIncludesTheOriginsSizeLimit`, `SizeMarginEstimatorTest`, `monitoring/alerts-test.yaml`
 
-**Limits.** A new leader counts from its own start, and a new sink has an estimate once it has copied a batch and run for 10 s. No estimate precedes a burst that exceeds the limit at once.
+**Limits.** A new leader at first [counted from its own start](bug-size-margin-resets-at-restart.md). A new sink has an estimate once it has copied a batch and run for 10 s. No estimate precedes a burst that exceeds the limit at once.

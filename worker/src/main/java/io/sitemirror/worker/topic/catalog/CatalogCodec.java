@@ -89,6 +89,12 @@ final class CatalogCodec {
             message.getRefillReleaseBuilder().setName(release.name()).setTopicId(TopicIds.toProto(release.topicId()));
         } else if (entry instanceof CatalogEntry.DenialVersions denials) {
             message.getDenialVersionsBuilder().setDigest(denials.digest()).addAllVersions(denials.versions());
+        } else if (entry instanceof CatalogEntry.DeliveredOffsets delivered) {
+            message.getDeliveredOffsetsBuilder()
+                    .setTarget(delivered.target())
+                    .setTopicId(TopicIds.toProto(delivered.topicId()))
+                    .putAllEndOffsets(delivered.endOffsets())
+                    .setTimeMs(delivered.timeMs());
         } else if (entry instanceof KeptLimits kept) {
             message.getKeptLimitsBuilder()
                     .setName(kept.name())
@@ -167,6 +173,12 @@ final class CatalogCodec {
                 new CatalogEntry.DenialVersions(
                         message.getDenialVersions().getDigest(),
                         List.copyOf(message.getDenialVersions().getVersionsList()));
+            case DELIVERED_OFFSETS ->
+                new CatalogEntry.DeliveredOffsets(
+                        message.getDeliveredOffsets().getTarget(),
+                        TopicIds.fromProto(message.getDeliveredOffsets().getTopicId()),
+                        Map.copyOf(message.getDeliveredOffsets().getEndOffsetsMap()),
+                        message.getDeliveredOffsets().getTimeMs());
             case REFILL_RELEASE ->
                 new CatalogEntry.RefillRelease(
                         message.getRefillRelease().getName(),

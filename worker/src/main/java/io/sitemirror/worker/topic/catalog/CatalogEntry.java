@@ -185,6 +185,23 @@ public sealed interface CatalogEntry {
         }
     }
 
+    /**
+     * The end offsets of a size-limited local topic at {@code timeMs}, shortly before {@code target} disconnected.
+     *
+     * @param endOffsets by partition index; a partition is missing if no delivery of it is known
+     */
+    record DeliveredOffsets(String target, Uuid topicId, Map<Integer, Long> endOffsets, long timeMs)
+            implements CatalogEntry {
+        public static String toKey(String target, Uuid topicId) {
+            return VERSION_3_KEY_PREFIX + "delivered/" + target + "/" + topicId;
+        }
+
+        @Override
+        public String getKey() {
+            return toKey(target, topicId);
+        }
+    }
+
     /** Follows the copies of the first topic list from another site. That list may be empty. */
     record ListedSite(String alias) implements CatalogEntry {
         @Override

@@ -21,6 +21,7 @@ final class RecordSizeSampler {
     private final ReconcilerContext context;
     private final WriteBurstDetector bursts;
     private Map<String, List<Long>> sizes = Map.of();
+    private boolean measured;
     private long nextMeasurementNanos;
 
     RecordSizeSampler(ReconcilerContext context) {
@@ -43,10 +44,12 @@ final class RecordSizeSampler {
         }
         Set<String> names = limitedTopics.keySet();
         sizes = Map.of();
+        measured = false;
         if (!names.isEmpty()) {
             nextMeasurementNanos = nowNanos + MEASUREMENT_INTERVAL_NANOS;
             try {
                 sizes = context.admin().measureRecordSizes(names);
+                measured = true;
             } catch (ApiException e) {
                 LOG.warn("Cannot read log sizes, so retention.bytes of copies is not lowered: {}", e.toString());
             }
@@ -56,6 +59,11 @@ final class RecordSizeSampler {
     /** Returns the last result of {@code TopicAdmin.measureRecordSizes}. */
     Map<String, List<Long>> getSizes() {
         return sizes;
+    }
+
+    /** Returns whether the last measurement succeeded. */
+    boolean isMeasured() {
+        return measured;
     }
 
     /** Returns the last known end offsets of the size-limited partitions. */

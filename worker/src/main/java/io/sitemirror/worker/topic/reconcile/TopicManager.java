@@ -18,6 +18,7 @@ import io.sitemirror.worker.topic.TopicCatalog;
 import io.sitemirror.worker.topic.admin.BackgroundThread;
 import io.sitemirror.worker.topic.admin.GroupSubscriptions;
 import io.sitemirror.worker.topic.admin.TopicAdmin;
+import io.sitemirror.worker.topic.catalog.CatalogEntry.DeliveredOffsets;
 import io.sitemirror.worker.topic.catalog.CatalogStore;
 import io.sitemirror.worker.topic.export.ExportPublisher;
 import io.sitemirror.worker.topic.export.ExportSubscriptions;
@@ -227,16 +228,21 @@ public final class TopicManager implements AutoCloseable {
         Map<String, OriginTopic> topics = context.store().getCatalog().get().exportedTopics();
         MirrorConfig config = context.config().get();
         recordSizes.refreshSizes(topics);
-        sizeMarginsMs = sizeMargins.updateMargins(
-                topics,
-                recordSizes.getEndOffsets(),
-                recordSizes.getSizes(),
+        SizeMarginEstimator.Result result = sizeMargins.updateMargins(
+                new SizeMarginEstimator.Observation(
+                        topics,
+                        recordSizes.getEndOffsets(),
+                        recordSizes.isMeasured() ? recordSizes.getSizes() : null,
+                        publisher.getConnectedSites(),
+                        context.store().getState().getEntries(DeliveredOffsets.class),
+                        context.nanoClock().getAsLong(),
+                        System.currentTimeMillis()),
                 name -> config.sites().keySet().stream()
                         .filter(target ->
                                 !target.equals(context.site()) && config.hasFlow(context.site(), target, name))
-                        .toList(),
-                publisher.getConnectedSites(),
-                context.nanoClock().getAsLong());
+                        .toList());
+        sizeMarginsMs = result.marginsMs();
+        context.store().updateEntries(result.newDeliveries(), result.obsoleteDeliveries());
     }
 
     private void setLeaderExports(@Nullable SiteExports exports) {

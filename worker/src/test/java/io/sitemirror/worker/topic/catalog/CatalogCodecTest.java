@@ -38,6 +38,7 @@ class CatalogCodecTest {
                 new CatalogEntry.RetentionMargin("north.orders"),
                 new CatalogEntry.ListedSite("north"),
                 new CatalogEntry.DenialVersions("digest", List.of(-1L, 2L)),
+                new CatalogEntry.DeliveredOffsets("harbor", new Uuid(3, 4), Map.of(0, 5L, 2, 0L), 9),
                 new CatalogEntry.RefillRelease("north.orders", new Uuid(3, 4)),
                 new CatalogEntry.TopicFilter(-3, 9, List.of()),
                 new CatalogEntry.TopicFilter(
@@ -98,6 +99,7 @@ class CatalogCodecTest {
                 || entry instanceof CatalogEntry.ListedSite
                 || entry instanceof CatalogEntry.RefillRelease
                 || entry instanceof CatalogEntry.DenialVersions
+                || entry instanceof CatalogEntry.DeliveredOffsets
                 || entry instanceof CatalogEntry.TopicFilter;
         boolean needsVersion2 = entry instanceof CatalogEntry.RequiredBatchSize
                 || entry instanceof CatalogEntry.CompactionSuspension
