@@ -22,6 +22,7 @@ Three kills of a real worker, each followed by `DeleteRecords`, repeated 21, 55 
 **Cost.** Up to 5 bytes per stored progress. Such a takeover reads those records over the link again, and waits for the origin.
 
 **What remains.** The records are still copied again if one of those conditions fails, the state has expired, as it does within 10 minutes of old timestamps, or no record of that producer epoch was stored.
+With an expired state that cannot be decided: a deleted offset that held a record and one that held a successor's marker leave the same log and syncs, and only the second needs the next origin record copied.
 `OpenSinkBugsTest.copiesOnceIfACrashedOwnersLastRecordsAreDeleted` is expected to fail.
 
 With truncations too, the simulation skipped records, with and without the fix: [a deletion can hide a truncation](bug-deletion-hides-truncation.md).

@@ -142,6 +142,23 @@ class RestoredOriginTest extends LinkedSinkScenario {
                         .containsExactly(9L));
     }
 
+    /** Both logs have the same offsets and leader epochs as in the previous test. */
+    @Test
+    void copiesARecordThatARestorePutIntoTheCopysGapBeforeAnElection() {
+        copyInitialRecords("compact", 9);
+        compactLog(copy, 1, 2);
+        origin.restoreSnapshot(1);
+        appendRecords(1);
+        appendObsoleteRecords(1);
+
+        origin.truncate(3);
+        appendRecords(1);
+        long endOffset = copy.getEndOffset();
+        runSink();
+
+        assertThat(getCopiedTimestamps(endOffset)).containsExactly(9L, 10L);
+    }
+
     @Test
     void copiesNewRecordsIfRetentionEmptiedTheCopy() {
         copyInitialRecords("delete", 10);
