@@ -11,6 +11,6 @@ Until that succeeds, the site's ACLs count as unreadable. A failed write of the 
 
 **Rejected.** Marking every existing ACL that another site exports: two sites whose operators had created the same ACL would delete each other's.
 
-**Test.** `TopicReconciliationIT.importedAclsStayImportedAfterTheLossOfTheCatalog`
+**Test.** `TopicReconciliationIT.importedAclsStayImportedAfterTheLossOfTheCatalog`. The reproduction now leaves no grant at any site.
 
 **Cost and limits.** One more internal topic at a site that imports ACLs, written in the cycle of each change. Deleting both topics together leaves exactly the state of a first start among an operator's ACLs, which workers must not delete.

@@ -19,8 +19,9 @@ An idle copy that retention has emptied is in the last row after each restart of
 Entries that replaced lost records would then be that old, and the origin would have deleted those records too; or the entries have left no state, see below.
 
 **Test.** `HiddenTruncationTest` runs the production sink and syncs. Five of its seven cases failed without the fix, including the one that requires, in 1,000 histories, that a missing record is reported.
+On real processes, a copy lost three batches, an application wrote three records, and `DeleteRecords` emptied it while no worker ran. The three were missing without an incident before the fix, and copied again after it.
 
-**Cost.** No request. A copy that is emptied by `DeleteRecords` after a takeover, and changes its leader cleanly while it has no owner, can be reported needlessly.
+**Cost.** No request. A repair also reports `origin_unverified`, because the copy has no record left to compare. A copy that is emptied by `DeleteRecords` after a takeover, and changes its leader cleanly while it has no owner, can be reported needlessly.
 
 ## What remains
 
