@@ -287,6 +287,8 @@ public final class LocalLog {
         expireAwaitedOffsets();
         if (awaitedOffsets.isEmpty() && !endRequested) {
             endLookupPending = false;
+            // advanceEndOffset may have answered the pending queries.
+            listener.onLookupComplete();
             return;
         }
         endRequested = false;
