@@ -351,22 +351,27 @@ final class Seeder {
                             name, subscribed ? Reason.SUBSCRIBED : topics.getOrDefault(name, Reason.INFERRED)));
         }
         if (!subscribes && !ownTopics.isEmpty()) {
-            addCompactedSubscription(group, ownTopics, topics, topicsByPattern);
+            addCompactedSubscription(group, ownTopics, topics, previousPartitionCounts, topicsByPattern);
         }
         return topics;
     }
 
-    /** Members read all partitions of {@code ownTopics}. Without their pattern, they may have read any origin of those. */
+    /** Members read all partitions of {@code ownTopics}. Their pattern, if unknown, may match any origin and similar new topics. */
     private void addCompactedSubscription(
             GroupState group,
             Set<String> ownTopics,
             Map<String, Reason> topics,
+            Map<String, Integer> previousPartitionCounts,
             Map<String, List<String>> topicsByPattern) {
         Set<String> patterns = group.getCompactedPatterns();
         if (patterns == null) {
             return;
         }
         ownTopics.forEach(name -> topics.put(name, Reason.ASSIGNED));
+        if (patterns.isEmpty()) {
+            findSimilarNewTopics(ownTopics.stream(), previousPartitionCounts)
+                    .forEach(name -> topics.putIfAbsent(name, Reason.INFERRED));
+        }
         Stream<List<String>> matches = patterns.isEmpty()
                 ? ownTopics.stream().map(state.getScope()::findNamesakes)
                 : patterns.stream().map(pattern -> topicsByPattern.computeIfAbsent(pattern, this::findMatchingTopics));
