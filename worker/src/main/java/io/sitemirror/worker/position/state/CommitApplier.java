@@ -66,7 +66,10 @@ public final class CommitApplier {
                         || ((!history.isRunningAt(timestampMs) || history.followsTranslation())
                                 && wasCommittedByMember(position)));
         boolean reset = explicitReset
-                || (resemblesReset && !history.isRunningAt(timestampMs) && mayBeBehindOtherSite(position));
+                || (resemblesReset
+                        && (!history.isRunningAt(timestampMs)
+                                || (history.followsTranslation() && wasCommittedWithLeaderEpoch(position)))
+                        && mayBeBehindOtherSite(position));
         boolean mayBeAdvance = mayBeAdvance(position, commit, explicitReset);
         if (!explicitReset && RewindAmbiguity.mayOverwriteRewind(position, own, commit)) {
             reportUnconfirmedReplay(position, timeMs);
@@ -101,6 +104,9 @@ public final class CommitApplier {
                 && state.isReplaying()
                 && commit.offset() > position.getCommittedOffset()
                 && state.getScope().isAfterAdoptedPrefix(position.partition, commit.offset());
+        if (!rewind && commit.offset() > position.getCommittedOffset()) {
+            dropUnfetchedRewinds(position);
+        }
         CheckpointVersion version = assignVersion(position, own, rewind, disregarded, foreign, timestampMs);
         version = state.recovery.continueTranslation(position, version);
         boolean ambiguous = (own != null && own.lineage().equals(version.lineage()))
@@ -130,6 +136,16 @@ public final class CommitApplier {
         }
         state.setCommittedOffset(position, commit.offset(), commit.metadata(), false);
         state.activeSites.recordLocalCommit(position);
+    }
+
+    /** Members that found no offset do not replay the rewinds of a later translation, which therefore still supersede their run. */
+    private static void dropUnfetchedRewinds(PositionState position) {
+        Lineage lineage = position.getLineage();
+        if (lineage != null
+                && position.mayHaveStartedWithoutOffset()
+                && position.mergeVersions().getKind() == CheckpointVersion.Kind.COMMIT) {
+            position.setLineage(new Lineage(lineage.startId(), VersionVector.EMPTY));
+        }
     }
 
     /** An idle member's commit equals an {@code explicitReset} once compaction has removed its subscription and the previous offset. */
@@ -252,9 +268,7 @@ public final class CommitApplier {
                         .anyMatch(position ->
                                 position.hasOwnCommit() && position.getHistory().getTimeMs() != 0);
         for (PositionState position : positions) {
-            // The recent commits were those of members that have left, not of a consumer that uses assign().
-            position.getHistory().recordDeparture();
-            position.clearConflictEvidence();
+            position.recordDeparture();
             state.requestStore(position);
             if (hasCommitted) {
                 continueIdleTranslation(position);
@@ -493,6 +507,11 @@ public final class CommitApplier {
     private static boolean wasCommittedByMember(PositionState position) {
         return position.getVersions().stream()
                 .anyMatch(version -> version.details().patterns() != null);
+    }
+
+    private static boolean wasCommittedWithLeaderEpoch(PositionState position) {
+        return position.getVersions().stream()
+                .anyMatch(version -> version.details().assignedWithEpoch());
     }
 
     /** A higher offset can rewind the group only if the one that it replaces is a translation, or is not the only current one. */

@@ -63,6 +63,9 @@ public final class PositionState {
     /** Whether the group had members at the last translation, which they may therefore not have read. */
     private boolean translatedUnderMembers;
 
+    /** Whether the current members subscribed before the last translation, which was the group's first offset here. */
+    private boolean membersPrecedeFirstOffset;
+
     /** Whether the log has a translated rewind that the stored state lacked, so that the checkpoints predate it. */
     private boolean rewindCheckpointLost;
 
@@ -226,6 +229,18 @@ public final class PositionState {
     /** Returns whether the offset is a translation that a running consumer may never have fetched. */
     boolean mayHaveUnreadTranslation() {
         return imported && (translatedUnderMembers || !isSubscribed());
+    }
+
+    /** Returns whether the offset is a translation, and the members may have applied their reset policy before it. */
+    boolean mayHaveStartedWithoutOffset() {
+        return imported && membersPrecedeFirstOffset;
+    }
+
+    /** Records that the last member has left. The recent commits were the members', not those of an {@code assign()} consumer. */
+    void recordDeparture() {
+        membersPrecedeFirstOffset = false;
+        history.recordDeparture();
+        clearConflictEvidence();
     }
 
     public boolean isRewindCheckpointLost() {
@@ -531,6 +546,7 @@ public final class PositionState {
                 .setImported(imported)
                 .setDisplaced(displaced)
                 .setTranslatedUnderMembers(translatedUnderMembers)
+                .setMembersPrecedeFirstOffset(membersPrecedeFirstOffset)
                 .setTranslationExact(translationExact)
                 .setClampedEndOffset(clampedEndOffset)
                 .setRewindCheckpointLost(rewindCheckpointLost)
@@ -565,6 +581,7 @@ public final class PositionState {
         history.readFrom(stored);
         displaced = stored.getDisplaced();
         translatedUnderMembers = stored.getTranslatedUnderMembers();
+        membersPrecedeFirstOffset = stored.getMembersPrecedeFirstOffset();
         translationExact = stored.getTranslationExact();
         clampedEndOffset = stored.getClampedEndOffset();
         rewindCheckpointLost = stored.getRewindCheckpointLost();
@@ -614,6 +631,7 @@ public final class PositionState {
         metadataHash = metadata.hashCode();
         imported = isImported;
         regainedRewindTimeMs = isImported ? regainedRewindTimeMs : 0;
+        membersPrecedeFirstOffset &= isImported;
         clampedEndOffset = hasOwnCommit() ? clampedEndOffset : 0;
         if (offset != NO_OFFSET) {
             localTopicId = topicId == null ? localTopicId : topicId;
@@ -629,6 +647,7 @@ public final class PositionState {
     void prepareTranslation(boolean replayed, boolean unstoredRewind) {
         displaced |= hasOwnCommit() && isSubscribed();
         translatedUnderMembers = isSubscribed();
+        membersPrecedeFirstOffset = translatedUnderMembers && lineage == null;
         checkpointsOutdated = replayed;
         regainedRewindTimeMs = 0;
         translationExact = false;

@@ -1,0 +1,81 @@
+package io.sitemirror.worker.position;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A rewind survives the commit of a consumer at another site that did not start on it. */
+class ConcurrentRewindTest extends CommitScenario {
+    private static final String NEW_GROUP = "shipping";
+
+    /** The group uses {@code assign()}, and only its commits at North show that it commits leader epochs. */
+    @Test
+    void forwardCorrectionOfAResetOfAnAssignGroupIsARewind() {
+        commitWithoutLeaderEpoch(east, 300);
+        harbor.commitPosition(GROUP, ORIGIN, 900);
+
+        commitWithoutLeaderEpoch(east, 400);
+        mesh.advanceSeconds(10);
+
+        assertPositions(400, 400, 400);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void memberThatStartedWithoutAnOffsetDoesNotContinueARewindThatWasTranslatedSince(boolean restartsWorkers) {
+        translateRewindUnderAMemberAtEast();
+        if (restartsWorkers) {
+            restartWorkers(east);
+        }
+
+        east.commitPosition(NEW_GROUP, ORIGIN, 900);
+        mesh.advanceSeconds(10);
+        assertNewGroupPositions(20, 900, 20);
+
+        east.leaveGroup(NEW_GROUP);
+        mesh.advanceSeconds(10);
+        assertNewGroupPositions(20, 20, 20);
+    }
+
+    @Test
+    void memberThatJoinsAfterThatTranslationContinuesTheRewind() {
+        translateRewindUnderAMemberAtEast();
+        east.leaveGroup(NEW_GROUP);
+        east.joinGroup(NEW_GROUP, List.of(ORIGIN));
+
+        east.commitPosition(NEW_GROUP, ORIGIN, 900);
+        mesh.advanceSeconds(10);
+
+        assertNewGroupPositions(900, 900, 900);
+    }
+
+    @Test
+    void memberThatCommitsThatTranslationHasFetchedIt() {
+        translateRewindUnderAMemberAtEast();
+
+        east.commitPosition(NEW_GROUP, ORIGIN, 20);
+        east.commitPosition(NEW_GROUP, ORIGIN, 900);
+        mesh.advanceSeconds(10);
+
+        assertNewGroupPositions(900, 900, 900);
+    }
+
+    private void translateRewindUnderAMemberAtEast() {
+        north.killWorkers();
+        north.commitPosition(NEW_GROUP, ORIGIN, 500);
+        north.coordinator.resetOffset(NEW_GROUP, north.getPartition(ORIGIN), 20);
+        east.joinGroup(NEW_GROUP, List.of(ORIGIN));
+        north.restoreWorkers();
+        mesh.advanceSeconds(15);
+        assertNewGroupPositions(20, 20, 20);
+    }
+
+    private void assertNewGroupPositions(long atNorth, long atEast, long atHarbor) {
+        assertThat(mesh.sites)
+                .map(site -> site.fetchPosition(NEW_GROUP, ORIGIN))
+                .containsExactly(atNorth, atEast, atHarbor);
+    }
+}
