@@ -25,9 +25,4 @@ Offsets that MirrorMaker 2 may have synced are not located, because every group 
 
 **Open.** Results are only in memory, so a takeover returns to the log start until the origin answers. `positionInThePrefixRepeatsNoRecordWhileTheOriginIsUnreachable` is expected to fail.
 
-An independent test of this fix found two more cases, which fb9c3faa has too. No fix of either was attempted.
-
-| Case | Cause | Test |
-|---|---|---|
-| A group starts on a raised position among adopted records, and the origin skips the 90 deleted ones | That position translates as diverged, not as raised | `raisedStartInThePrefixHasAGap`, expected to fail |
-| A group moves from the origin and commits among them. The origin keeps its offset. | [Fixed](bug-commit-among-adopted-records-is-lost.md) | `OriginHistoryMoveTest` |
+An independent test of this fix found two more bugs: [a skip of deleted records](bug-deleted-adopted-records-are-skipped.md) and [a lost commit](bug-commit-among-adopted-records-is-lost.md).

@@ -30,6 +30,11 @@ public record ConvertedCommit(
         return new ConvertedCommit(position, exact, gaps, leaderEpoch);
     }
 
+    public ConvertedCommit withOffset(long offset) {
+        return new ConvertedCommit(
+                new OriginPosition(position.topicId(), position.leaderEpoch(), offset), exact, gaps, staleEpoch);
+    }
+
     public ConvertedCommit toInexact() {
         return new ConvertedCommit(position, false, gaps);
     }

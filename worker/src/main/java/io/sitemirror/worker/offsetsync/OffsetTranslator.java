@@ -101,6 +101,14 @@ public interface OffsetTranslator {
     /** Starts locating a commit among adopted records. The partition is invalidated once that improves its conversion. */
     default void locateAdoptedCommit(TopicPartition partition, long offset) {}
 
+    /**
+     * Returns the origin offset below which a copy may have deleted adopted records that follow {@code position}. If it has
+     * deleted none, or all, that is at most the position's offset. Requires a translation of the position.
+     */
+    default long findDeletedAdoptedEnd(TopicPartition partition, OriginPosition position) {
+        return 0;
+    }
+
     /** Returns, by origin site, the positions among adopted records that have not been located. */
     default Map<String, List<AdoptedRecord>> listAdoptedPositions(Predicate<String> siteFilter, int maxCountPerSite) {
         return Map.of();

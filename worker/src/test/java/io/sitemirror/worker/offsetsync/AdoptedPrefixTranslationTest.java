@@ -181,10 +181,8 @@ class AdoptedPrefixTranslationTest {
             return gaps.addGaps(commit, 12, gaps.findStarts(commit, null));
         });
 
-        KnownBug.expectFailure(
-                "position-among-adopted-records",
-                "gaps",
-                () -> assertThat(result.gaps()).as("gaps").isNotEmpty());
+        assertThat(result.gaps())
+                .containsExactly(new OriginGap(former.position(), new OriginPosition(originId, -1, 100)));
     }
 
     @Test

@@ -1,7 +1,10 @@
 package io.sitemirror.worker.position;
 
+import com.google.protobuf.ByteString;
+import io.sitemirror.client.ClampedPosition;
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.offsetsync.SimulatedOffsetSyncs;
 import io.sitemirror.worker.progress.SimulatedProgress;
@@ -13,6 +16,7 @@ import io.sitemirror.worker.topic.AdoptedPrefix;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -155,6 +159,17 @@ final class CopyingSite extends AbstractSite {
                 log.produceRecords(mesh.random);
             }
         });
+    }
+
+    /** Returns the origin offset in the last entry for the record filters of {@code group}. */
+    long readUnclampedOffset(String group) {
+        List<LogRecord> records =
+                coordinator.getLog(ClampedPosition.TOPIC, group).getRecordHistory();
+        ByteBuffer value = records.get(records.size() - 1).value();
+        return ClampedPosition.decodeValue(
+                        ByteString.copyFrom(value.duplicate()).toByteArray())
+                .unclamped()
+                .offset();
     }
 
     List<String> getCopyNames() {

@@ -11,6 +11,9 @@ import java.util.Optional;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Positions in copies that hold a lost tail or adopted records. */
 class OriginHistoryMoveTest {
@@ -88,6 +91,23 @@ class OriginHistoryMoveTest {
 
         runConsumer(harbor, endIndex);
         assertThat(fetchIndex(east)).isEqualTo(BACKUP_END_INDEX);
+    }
+
+    @Test
+    void recordFilterDropsNoRecordOfAGapInTheBacklog() {
+        produceRecords(5);
+        harbor.feedStalled = true;
+        mesh.advanceSeconds(3);
+        NumberedLog origin = north.findLog(PARTITION);
+        origin.appendRecords(120);
+        assertThat(origin.getEndIndex()).isGreaterThan(120);
+        assertThat(harbor.findLog(PARTITION).getEndIndex()).isLessThan(20);
+        runConsumer(north, 20);
+        deleteRecordsBefore(east, 110);
+
+        runConsumer(east, 120);
+
+        assertThat(harbor.readUnclampedOffset(GROUP)).isEqualTo(origin.toOffset(20));
     }
 
     @Test
@@ -189,6 +209,61 @@ class OriginHistoryMoveTest {
         assertThat(mesh.sites).map(this::fetchIndex).containsOnly(90);
     }
 
+    @ParameterizedTest
+    @CsvSource({"150, false", "150, true", "210, false", "210, true"})
+    void otherSitesKeepTheAdoptedRecordsThatWereDeletedUnread(int index, boolean originUnreachable) {
+        adoptRecordsAtEast();
+        produceRecords(20);
+        runConsumer(north, 10);
+        deleteRecordsBefore(east, 100);
+        if (originUnreachable) {
+            north.killWorkers();
+        }
+
+        runConsumer(east, index);
+        north.restoreWorkers();
+        mesh.advanceSeconds(30);
+        assertThat(List.of(north, harbor, east)).map(this::fetchIndex).containsExactly(10, 10, index);
+
+        runConsumer(east, 215);
+        assertThat(List.of(north, harbor)).map(this::fetchIndex).containsOnly(10);
+
+        deleteRecordsBefore(north, 100);
+        assertThat(fetchIndex(north)).as("index after the same deletion").isEqualTo(215);
+    }
+
+    @Test
+    void otherSitesKeepTheAdoptedRecordsThatTheGroupsOwnSiteDeleted() {
+        adoptRecordsAtEast();
+        runConsumer(east, 60);
+        deleteRecordsBefore(east, 100);
+
+        runConsumer(east, 150);
+
+        assertThat(List.of(north, harbor)).map(this::fetchIndex).containsOnly(60);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deletionOfReadAdoptedRecordsHoldsNoSite(boolean restartsWorkers) {
+        adoptRecordsAtEast();
+        produceRecords(20);
+        runConsumer(north, 110);
+        deleteRecordsBefore(east, 100);
+        if (restartsWorkers) {
+            east.killWorkers();
+            east.restoreWorkers();
+            mesh.advanceSeconds(15);
+        }
+
+        runConsumer(east, 150);
+        assertThat(mesh.sites).map(this::fetchIndex).containsOnly(150);
+
+        deleteRecordsBefore(east, 140);
+        runConsumer(east, 210);
+        assertThat(mesh.sites).map(this::fetchIndex).containsOnly(210);
+    }
+
     /** Returns the index up to which the group has read the replacement at Harbor. */
     private int restoreAfterRaisedStart() {
         raiseStartInTail().run();
@@ -208,6 +283,7 @@ class OriginHistoryMoveTest {
 
     private void deleteRecordsBefore(CopyingSite site, int index) {
         NumberedLog log = site.findLog(PARTITION);
+        assertThat(log.getEndIndex()).isGreaterThan(index);
         log.log.deleteRecordsBefore(log.getEntry(index).offset());
         mesh.advanceSeconds(14);
     }

@@ -2,15 +2,11 @@ package io.sitemirror.worker.position;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
-import io.sitemirror.client.ClampedPosition;
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.testing.KnownBug;
-import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.kafka.group.GroupRecord;
 import io.sitemirror.worker.position.session.ShardId;
 import io.sitemirror.worker.testing.SimulatedLog;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -59,7 +55,7 @@ class RestoreInBacklogTest {
         Runnable restore = backUpNorth();
         long backupEndOffset = north.findLog(PARTITION).log.getEndOffset();
         commitLogEnd();
-        assertThat(readUnclampedOffset(harbor)).isGreaterThan(backupEndOffset);
+        assertThat(harbor.readUnclampedOffset(GROUP)).isGreaterThan(backupEndOffset);
         if (runsAtHarbor) {
             harbor.coordinator.setSubscribedTopics(GROUP, List.of("north.orders"));
         }
@@ -68,7 +64,7 @@ class RestoreInBacklogTest {
         north.restoreWorkers();
         mesh.advanceSeconds(15);
 
-        assertThat(readUnclampedOffset(harbor)).isEqualTo(backupEndOffset);
+        assertThat(harbor.readUnclampedOffset(GROUP)).isEqualTo(backupEndOffset);
     }
 
     @Test
@@ -140,16 +136,6 @@ class RestoreInBacklogTest {
         north.restoreWorkers();
         mesh.sites.forEach(site -> site.feedStalled = false);
         mesh.advanceSeconds(60);
-    }
-
-    private static long readUnclampedOffset(CopyingSite site) {
-        List<LogRecord> records =
-                site.coordinator.getLog(ClampedPosition.TOPIC, GROUP).getRecordHistory();
-        ByteBuffer value = records.get(records.size() - 1).value();
-        return ClampedPosition.decodeValue(
-                        ByteString.copyFrom(value.duplicate()).toByteArray())
-                .unclamped()
-                .offset();
     }
 
     private int fetchIndex(CopyingSite site) {

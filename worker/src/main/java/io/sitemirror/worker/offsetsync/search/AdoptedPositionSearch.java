@@ -61,6 +61,14 @@ public final class AdoptedPositionSearch {
                 .orElse(0L);
     }
 
+    /** Returns the lowest origin offset of a located commit from {@code copyOffset} on, or else the end of the prefix. */
+    public long findMaxOriginOffset(long copyOffset) {
+        return originOffsets.entrySet().stream()
+                .filter(entry -> entry.getKey() >= copyOffset && entry.getValue() > 0)
+                .mapToLong(Map.Entry::getValue)
+                .reduce(prefix.originEnd().offset(), Math::min);
+    }
+
     /** Reads the record at {@code copyOffset}, and runs {@code onQueued} once the query for its origin offset is queued. */
     public void locateCommit(long copyOffset, Runnable onQueued) {
         if (originOffsets.containsKey(copyOffset)

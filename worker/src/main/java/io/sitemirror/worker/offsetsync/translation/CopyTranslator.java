@@ -498,6 +498,20 @@ final class CopyTranslator extends PartitionTranslator implements TailProbe.List
                 : adoptedRecords;
     }
 
+    /** See {@link OffsetTranslator#findDeletedAdoptedEnd}. */
+    long findDeletedAdoptedEnd(OriginPosition position) {
+        long startOffset = log.getStartOffset();
+        if (prefix == null
+                || !prefix.containsPosition(position)
+                || startOffset <= 0
+                || startOffset >= prefix.copyEndOffset()
+                || findAdoptedOffset(position, null) >= startOffset) {
+            return 0;
+        }
+        AdoptedPositionSearch adopted = getAdoptedSearch();
+        return adopted == null ? prefix.originEnd().offset() : adopted.findMaxOriginOffset(startOffset);
+    }
+
     /** After a gap, unread records may precede the position. */
     private long findAdoptedOffset(OriginPosition position, @Nullable List<OriginGap> gaps) {
         AdoptedPositionSearch adopted = getAdoptedSearch();

@@ -184,6 +184,10 @@ public final class SiteTranslator implements OffsetTranslator {
         if (result != null
                 && result.kind() == LocalPosition.Kind.DIVERGED
                 && translator instanceof CopyTranslator copy) {
+            if (copy.findDeletedAdoptedEnd(position) > position.offset()) {
+                // The origin offset of the log start limits the gap of a group that starts there.
+                locateAdoptedCommit(partition, copy.log.getStartOffset());
+            }
             adoptedCopies.addCopy(partition, copy.getAdoptedSearch());
         }
         return result;
@@ -221,6 +225,11 @@ public final class SiteTranslator implements OffsetTranslator {
         if (search != null) {
             search.locateCommit(offset, () -> adoptedCopies.addCopy(partition, search));
         }
+    }
+
+    @Override
+    public long findDeletedAdoptedEnd(TopicPartition partition, OriginPosition position) {
+        return getTranslator(partition) instanceof CopyTranslator copy ? copy.findDeletedAdoptedEnd(position) : 0;
     }
 
     @Override

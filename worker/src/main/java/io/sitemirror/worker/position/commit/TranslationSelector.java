@@ -267,6 +267,26 @@ final class TranslationSelector {
                 && OriginGap.findDivergence(checkpoint.position(), gaps) == null;
     }
 
+    /** Returns the origin offset below which record filters may drop the records that the copy has yet to get. */
+    private long findProcessedEndOffset(PositionState position, Checkpoint checkpoint) {
+        List<OriginGap> gaps = findUnreadGaps(position, checkpoint);
+        // Only the replacement of a lost tail can still arrive.
+        long endOffset = Objects.requireNonNullElse(
+                        OriginGap.findDivergence(checkpoint.position(), gaps), checkpoint.position())
+                .offset();
+        for (OriginGap gap : Objects.requireNonNullElse(gaps, List.<OriginGap>of())) {
+            if (gap.isRetentionLoss()
+                    && gap.start().offset() < endOffset
+                    && gap.end().topicId().equals(checkpoint.position().topicId())) {
+                LocalPosition gapEnd = offsets.toLocal(position.partition, gap.end());
+                boolean passed = gapEnd != null
+                        && (gapEnd.kind() == LocalPosition.Kind.EXACT || gapEnd.kind() == LocalPosition.Kind.RAISED);
+                endOffset = passed ? endOffset : gap.start().offset();
+            }
+        }
+        return endOffset;
+    }
+
     /** Translates {@code latest} or, while that is pending, an earlier checkpoint of its version. */
     private @Nullable Write translateCheckpoint(PositionState position, Checkpoint latest, Lineage lineage) {
         Checkpoint pending = position.getEarlierPendingCheckpoint();
@@ -288,11 +308,8 @@ final class TranslationSelector {
         if (pending != null || position.isClamped()) {
             state.suspendPosition(position);
         }
-        OriginPosition divergence = OriginGap.findDivergence(
-                translated.position(), translated.version().details().gaps());
-        if (local != null && local.isBeyondCopy() && divergence != null) {
-            // Only the replacement of a lost tail can still arrive, and record filters must not drop it.
-            translated = translated.withOffset(divergence.offset());
+        if (local != null && local.isBeyondCopy()) {
+            translated = translated.withOffset(findProcessedEndOffset(position, translated));
         }
         return local == null ? null : new Write(position, translated, local, lineage, position.getRecordOffset());
     }

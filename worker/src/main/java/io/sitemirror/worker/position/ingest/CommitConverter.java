@@ -248,8 +248,13 @@ public final class CommitConverter {
                         && own.version().passive()
                         && !position.isSeedRemoteOnly());
         RaisedStartGaps gaps = new RaisedStartGaps(offsets, partition, previous);
-        List<OriginPosition> starts = gaps.findStarts(converted, hasRunHere && !overtaken ? own : null);
-        return addRaisedStartGaps(position, gaps, converted, offset, starts);
+        // A commit among adopted records converts to a lower bound, which advances later without another conversion.
+        ConvertedCommit reached = state.getScope().isAmongAdoptedRecords(partition, offset)
+                ? converted.withOffset(Long.MAX_VALUE)
+                : converted;
+        List<OriginPosition> starts = gaps.findStarts(reached, hasRunHere && !overtaken ? own : null);
+        ConvertedCommit result = addRaisedStartGaps(position, gaps, reached, offset, starts);
+        return result == null ? null : result.withOffset(converted.position().offset());
     }
 
     /** A translation of an equal checkpoint can have replaced the commit of {@code own}. A new owner knows only that it is passive. */

@@ -58,15 +58,17 @@ public record RaisedStartGaps(OffsetTranslator offsets, TopicPartition partition
             if (loss == null) {
                 continue;
             }
-            ConvertedCommit extended = new ConvertedCommit(commit.position(), commit.exact(), getGaps(result))
-                    .addPassedLosses(List.of(loss));
-            if (getGaps(extended).size() > getGaps(result).size()) {
+            if (getGaps(addLoss(result, loss)).size() > getGaps(result).size()) {
                 LocalPosition start = offsets.toLocal(partition, loss.start());
                 if (start == null) {
                     return null;
                 }
-                if (start.kind() == LocalPosition.Kind.RAISED) {
-                    result = extended.withStaleEpoch(commit.staleEpoch());
+                long deletedEndOffset = start.kind() == LocalPosition.Kind.RAISED
+                        ? Long.MAX_VALUE
+                        : offsets.findDeletedAdoptedEnd(partition, loss.start());
+                if (deletedEndOffset > loss.start().offset()) {
+                    result = addLoss(
+                            result, createLoss(loss.start(), Math.min(loss.end().offset(), deletedEndOffset)));
                 }
             }
         }
@@ -108,7 +110,7 @@ public record RaisedStartGaps(OffsetTranslator offsets, TopicPartition partition
                                                         checkpoint.position().topicId())
                                         == null))
                 && checkpoint.version().kind() != CheckpointVersion.Kind.RETIRED
-                && details.exact()
+                && (details.exact() || isLocatedAmongAdoptedRecords(checkpoint.position()))
                 && !details.foreign();
     }
 
@@ -116,7 +118,7 @@ public record RaisedStartGaps(OffsetTranslator offsets, TopicPartition partition
     private long findRaisedOriginOffset(OriginPosition start, ConvertedCommit commit, long committedOffset) {
         LocalPosition local = offsets.toLocal(partition, start);
         if (local == null || local.kind() != LocalPosition.Kind.RAISED) {
-            return local == null ? PENDING : start.offset();
+            return local == null ? PENDING : Math.max(start.offset(), offsets.findDeletedAdoptedEnd(partition, start));
         }
         // The offset map may lack the deleted record before the log start, but the first retained one has its header.
         OriginPosition before = offsets.toOrigin(partition, local.offset(), OriginPosition.UNKNOWN_EPOCH);
@@ -130,6 +132,16 @@ public record RaisedStartGaps(OffsetTranslator offsets, TopicPartition partition
         }
         long minOffset = before.topicId().equals(start.topicId()) ? before.offset() : 0;
         return Math.min(after.offset(), Math.max(minOffset, after.offset() - 1));
+    }
+
+    private static boolean isLocatedAmongAdoptedRecords(OriginPosition inexactPosition) {
+        return inexactPosition.leaderEpoch() < 0 && inexactPosition.offset() > 0;
+    }
+
+    private static ConvertedCommit addLoss(ConvertedCommit commit, OriginGap loss) {
+        return new ConvertedCommit(commit.position(), commit.exact(), getGaps(commit))
+                .addPassedLosses(List.of(loss))
+                .withStaleEpoch(commit.staleEpoch());
     }
 
     private static OriginGap createLoss(OriginPosition start, long endOffset) {
