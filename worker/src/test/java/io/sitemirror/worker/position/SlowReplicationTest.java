@@ -54,6 +54,28 @@ class SlowReplicationTest extends PositionScenario {
         assertThat(measureMaxAge()).isLessThan(Duration.ofSeconds(10));
     }
 
+    @Test
+    void clampedPositionsFollowTheirCopyWithinTenSeconds() {
+        List<String> groups =
+                IntStream.range(0, 600).mapToObj(index -> "clamped-" + index).toList();
+        north.setEndOffset(ORIGIN, 10_000);
+        groups.forEach(group -> north.commitPosition(group, ORIGIN, 10_000));
+        mesh.advanceSeconds(10);
+        east.cluster.setReplicationDelay(Duration.ofMillis(400));
+
+        // The copy grows by one record per second.
+        long maxAgeSeconds = 0;
+        for (long endOffset = 1_001; endOffset <= 1_040; endOffset++) {
+            east.setEndOffset(ORIGIN, endOffset);
+            mesh.advanceSeconds(1);
+            for (String group : groups) {
+                maxAgeSeconds = Math.max(maxAgeSeconds, endOffset - east.fetchPosition(group, ORIGIN));
+            }
+        }
+
+        assertThat(maxAgeSeconds).isBetween(1L, 9L);
+    }
+
     /** Lets each group commit at North every 5 s for 20 s, and returns the highest age at East. */
     private Duration measureMaxAge() {
         long maxStepCount = 0;

@@ -1,5 +1,7 @@
 package io.sitemirror.worker.position.state;
 
+import io.sitemirror.worker.runtime.Scheduler;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -7,31 +9,40 @@ import java.util.Map;
 
 /**
  * Paces the commits that only follow a growing copy. A request names one group, so a group's clamped positions wait
- * together, and join any translation of the group that is planned in the meantime. Each transaction takes a share
- * of the waiting groups, oldest first.
+ * together, and join any translation of the group that is planned in the meantime. Each transaction takes the
+ * groups that have waited for {@link #MAX_WAIT_NANOS}, and at least a few, oldest first.
  */
 public final class ClampedAdvances {
     private static final int MIN_GROUP_COUNT = 32;
 
-    /** In a backlog every group waits, and committing all in each transaction would slow the copy down. */
-    private static final int TRANSACTIONS_PER_ROUND = 3;
+    /**
+     * In a backlog every group waits, and committing all in each transaction would overload workers and brokers. The wait counts
+     * as checkpoint age, so it must not grow with the duration of the transactions.
+     */
+    private static final long MAX_WAIT_NANOS = Duration.ofMillis(2_500).toNanos();
 
-    private final Map<GroupState, List<PositionState>> batches = new LinkedHashMap<>();
+    private record Batch(long startNanos, List<PositionState> positions) {}
+
+    private final Map<GroupState, Batch> batches = new LinkedHashMap<>();
     private final PositionQueue positionsToTranslate;
+    private final Scheduler clock;
     private boolean skipNextRelease;
 
-    public ClampedAdvances(PositionQueue positionsToTranslate) {
+    public ClampedAdvances(PositionQueue positionsToTranslate, Scheduler clock) {
         this.positionsToTranslate = positionsToTranslate;
+        this.clock = clock;
     }
 
     public void addPosition(PositionState position) {
-        batches.computeIfAbsent(position.group, unused -> new ArrayList<>()).add(position);
+        batches.computeIfAbsent(position.group, unused -> new Batch(clock.getNanoTime(), new ArrayList<>()))
+                .positions()
+                .add(position);
     }
 
     public void releaseGroup(GroupState group) {
-        List<PositionState> positions = batches.remove(group);
-        if (positions != null) {
-            positionsToTranslate.addAll(positions);
+        Batch batch = batches.remove(group);
+        if (batch != null) {
+            positionsToTranslate.addAll(batch.positions());
         }
     }
 
@@ -42,7 +53,11 @@ public final class ClampedAdvances {
 
     /** Releases the share of the transaction that is being planned. */
     public void releaseGroups() {
-        int groupCount = skipNextRelease ? 0 : Math.max(MIN_GROUP_COUNT, batches.size() / TRANSACTIONS_PER_ROUND);
+        long nowNanos = clock.getNanoTime();
+        long dueCount = batches.values().stream()
+                .takeWhile(batch -> nowNanos - batch.startNanos() >= MAX_WAIT_NANOS)
+                .count();
+        long groupCount = skipNextRelease ? 0 : Math.max(MIN_GROUP_COUNT, dueCount);
         skipNextRelease = false;
         batches.keySet().stream().limit(groupCount).toList().forEach(this::releaseGroup);
     }

@@ -46,7 +46,7 @@ public final class ShardState {
     public final Set<PositionBlock> blocksToStore = new LinkedHashSet<>();
     public final Set<SubscriptionKey> subscriptionsToStore = new LinkedHashSet<>();
     public final Set<GroupState> groupsToSeed = new LinkedHashSet<>();
-    public final ClampedAdvances clampedAdvances = new ClampedAdvances(positionsToTranslate);
+    public final ClampedAdvances clampedAdvances;
     public final CheckpointRecovery recovery = new CheckpointRecovery(this);
     public final RestartResolver restarts = new RestartResolver(this);
     public final PresumedSeeds presumedSeeds = new PresumedSeeds(this);
@@ -73,6 +73,7 @@ public final class ShardState {
         this.waitingPositions = waitingPositions;
         this.scope = scope;
         this.clock = clock;
+        clampedAdvances = new ClampedAdvances(positionsToTranslate, clock);
     }
 
     /** Removes and returns all elements, in time proportional to their number and not to the set's capacity. */
