@@ -7,9 +7,8 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * Limits the position transactions that a worker has in flight, and tells a stalled coordinator from a slow cluster.
@@ -22,6 +21,9 @@ public final class TransactionScheduler {
 
     /** A marker has queued if it takes longer than this, and than several replicated writes. */
     private static final long MIN_QUEUED_MARKER_NANOS = Duration.ofMillis(400).toNanos();
+
+    /** Markers can be slow without a queue, and 50 shards would then take turns for longer than the promised age. */
+    private static final long MAX_PERMIT_WAIT_NANOS = Duration.ofMillis(300).toNanos();
 
     private static final Duration MIN_PERMIT_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration QUEUE_DELAY_PER_TRANSACTION = Duration.ofMillis(150);
@@ -38,7 +40,8 @@ public final class TransactionScheduler {
     /** When each running transaction began. */
     private final Map<ShardId, Long> startNanosByShard = new HashMap<>();
 
-    private final Set<ShardId> waitingShards = new LinkedHashSet<>();
+    /** Since when each shard has waited for a permit, in that order. */
+    private final Map<ShardId, Long> waitingShards = new LinkedHashMap<>();
 
     /** By broker ID, when a transaction last completed that had a replica there. */
     private final Map<Integer, Long> successNanosByBroker = new HashMap<>();
@@ -68,14 +71,15 @@ public final class TransactionScheduler {
 
     /** Returns whether {@code shard} may begin a transaction. If not, it keeps its position in a FIFO queue. */
     boolean tryAcquirePermit(ShardId shard) {
-        waitingShards.add(shard);
+        long waitStartNanos = waitingShards.computeIfAbsent(shard, unused -> clock.getNanoTime());
         if (startNanosByShard.size() >= transactionLimit) {
             // Transactions that wait for a failed broker must not delay the other shards.
             startNanosByShard.values().removeIf(startNanos -> isStalled(startNanos, MIN_PERMIT_TIMEOUT));
         }
-        if (waitingShards.stream()
-                .limit(Math.max(0, transactionLimit - startNanosByShard.size()))
-                .noneMatch(shard::equals)) {
+        if (clock.getNanoTime() - waitStartNanos < MAX_PERMIT_WAIT_NANOS
+                && waitingShards.keySet().stream()
+                        .limit(Math.max(0, transactionLimit - startNanosByShard.size()))
+                        .noneMatch(shard::equals)) {
             return false;
         }
         waitingShards.remove(shard);
