@@ -14,18 +14,20 @@ final class TransactionTimeout {
 
     private static final Duration MAX_TIMEOUT = Duration.ofSeconds(24);
 
-    /** A takeover may follow a restart of the brokers, whose first transactions take seconds. */
+    /** The first transactions can take seconds: they may follow a restart of the brokers, or have the first commits of all groups. */
     private static final Duration INITIAL_TIMEOUT = Duration.ofSeconds(12);
 
     private static final long RESET_DELAY_NANOS = Duration.ofSeconds(6).toNanos();
 
     private final Backoff timeout = new Backoff(MIN_TIMEOUT, MAX_TIMEOUT);
     private final Scheduler clock;
+    /** The maximum until the first transaction. */
     private long resetNanos;
 
     TransactionTimeout(Scheduler clock) {
         this.clock = clock;
         recordTransaction(INITIAL_TIMEOUT.toNanos() / 2);
+        resetNanos = Long.MAX_VALUE;
     }
 
     Duration getValue() {
@@ -38,7 +40,7 @@ final class TransactionTimeout {
     /** Records for how long a transaction was open, whatever its outcome. */
     void recordTransaction(long openNanos) {
         long requiredNanos = openNanos * 4 / 3;
-        if (requiredNanos > MIN_TIMEOUT.toNanos()) {
+        if (requiredNanos > MIN_TIMEOUT.toNanos() || resetNanos == Long.MAX_VALUE) {
             resetNanos = clock.getNanoTime() + Math.max(RESET_DELAY_NANOS, openNanos);
         }
         while (requiredNanos > timeout.getDelay().toNanos()
