@@ -34,6 +34,7 @@ public final class ShardCommitter {
     private static final long CATCH_UP_NANOS = Duration.ofSeconds(2).toNanos();
 
     private final RequestSizeLimit sizeLimit = new RequestSizeLimit();
+    private final WriteOrder writeOrder = new WriteOrder();
     private final CommitContext context;
     private final ShardSession session;
     private final ShardClaim claim;
@@ -78,6 +79,7 @@ public final class ShardCommitter {
                         failure.toString());
                 nextTransactionNanos = Long.MIN_VALUE;
             }
+            writeOrder.recordUnsent(transaction.getUnsentPositions());
             onFinished.accept(transaction.isComplete());
             transaction = null;
             context.scheduler().releasePermit(session.getShard());
@@ -117,7 +119,8 @@ public final class ShardCommitter {
         if (!moreQueued) {
             nextTransactionNanos = session.getNanoTime() + TRANSACTION_INTERVAL_NANOS;
         }
-        transaction = new TranslationTransaction(context, Objects.requireNonNull(producer), writes, sizeLimit);
+        transaction = new TranslationTransaction(
+                context, Objects.requireNonNull(producer), writeOrder.sortWrites(writes), sizeLimit);
         transaction.beginTransaction();
     }
 

@@ -174,6 +174,10 @@ final class TranslationTransaction {
         return failure;
     }
 
+    List<PositionState> getUnsentPositions() {
+        return requests.getUnsentPositions();
+    }
+
     List<Write> getUnresolvedWrites() {
         return unresolvedWrites;
     }

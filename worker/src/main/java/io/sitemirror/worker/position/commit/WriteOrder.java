@@ -1,0 +1,40 @@
+package io.sitemirror.worker.position.commit;
+
+import io.sitemirror.worker.position.commit.TranslationPlanner.Write;
+import io.sitemirror.worker.position.model.TranslationState;
+import io.sitemirror.worker.position.state.PositionState;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Orders the writes of a transaction, whose last requests a slow broker leaves for the next one. A pending position has
+ * missed a transaction already, but returns from its lookup to the end of the queue.
+ */
+final class WriteOrder {
+    /** A position that was unsent this often precedes the pending ones, so that they cannot starve it. */
+    private static final int MAX_UNSENT_COUNT = 2;
+
+    private Map<PositionState, Integer> unsentCounts = Map.of();
+
+    List<Write> sortWrites(List<Write> writes) {
+        return writes.stream()
+                .sorted(Comparator.comparingInt(write -> getRank(write.position())))
+                .toList();
+    }
+
+    /** Records the {@code positions} that the last transaction did not send. */
+    void recordUnsent(List<PositionState> positions) {
+        Map<PositionState, Integer> counts = new HashMap<>();
+        positions.forEach(position -> counts.put(position, unsentCounts.getOrDefault(position, 0) + 1));
+        unsentCounts = counts;
+    }
+
+    private int getRank(PositionState position) {
+        if (unsentCounts.getOrDefault(position, 0) >= MAX_UNSENT_COUNT) {
+            return 0;
+        }
+        return position.getTranslationState() == TranslationState.PENDING ? 1 : 2;
+    }
+}
