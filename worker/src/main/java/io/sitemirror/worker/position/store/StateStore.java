@@ -32,7 +32,7 @@ public final class StateStore {
     /** No committed offset represents a clamped checkpoint, so it would be lost with its source. */
     private static final long CLAMPED_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
 
-    private static final long MAX_CLAMPED_INTERVAL_NANOS = Duration.ofSeconds(3).toNanos();
+    private static final long MAX_CLAMPED_INTERVAL_NANOS = Duration.ofSeconds(5).toNanos();
 
     /** With this ratio of interval to encoding time, the snapshots of 50 shards take a tenth of their thread. */
     private static final int CLAMPED_INTERVAL_FACTOR = 500;
