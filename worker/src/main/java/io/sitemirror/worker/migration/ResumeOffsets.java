@@ -16,7 +16,7 @@ import org.apache.kafka.common.TopicPartition;
 
 /** Finds the origin offsets at which another replicator continues stopped copies without a gap or a duplicate. */
 final class ResumeOffsets {
-    /** A partition of a copy, its stored offset map, which has a segment, and its current origin. */
+    /** A partition of a copy, its stored offset map, and its current origin. */
     record Copy(TopicPartition partition, OffsetMap map, OriginTopic origin) {}
 
     private ResumeOffsets() {}
@@ -30,7 +30,8 @@ final class ResumeOffsets {
         for (Copy copy : copies) {
             OffsetRange log = requireNonNull(logs.get(copy.partition()));
             long mappedEndOffset = copy.map().progress().copyEndOffset();
-            if (mappedEndOffset <= log.endOffset()) {
+            // Without a segment, only a log that still has its first offset can be confirmed.
+            if (mappedEndOffset <= log.endOffset() && (!copy.map().segments().isEmpty() || log.firstOffset() == 0)) {
                 boolean hasLastRecord =
                         copy.map().getLastRange() != null && copy.map().getRecordsEndOffset() > log.firstOffset();
                 checks.put(copy.partition(), new TailCheck(copy, hasLastRecord));
@@ -64,7 +65,9 @@ final class ResumeOffsets {
 
         TailCheck(Copy copy, boolean hasLastRecord) {
             this.copy = copy;
-            end = copy.map().getSegmentEnd(copy.map().segments().size() - 1);
+            end = copy.map().segments().isEmpty()
+                    ? new OriginPosition(copy.origin().topicId(), 0, 0)
+                    : copy.map().getSegmentEnd(copy.map().segments().size() - 1);
             // Compaction also removes a last record that is a tombstone.
             confirmed = !hasLastRecord || copy.origin().isCompacted();
         }

@@ -59,10 +59,7 @@ public final class Rollback {
                         index < Math.min(topic.partitionCount(), topic.origin().partitionCount());
                         index++) {
                     OffsetMap map = maps.getMap(new CopyId(topic.topicId(), index));
-                    if (!map.segments().isEmpty()) {
-                        copies.add(
-                                new ResumeOffsets.Copy(new TopicPartition(topic.name(), index), map, topic.origin()));
-                    }
+                    copies.add(new ResumeOffsets.Copy(new TopicPartition(topic.name(), index), map, topic.origin()));
                 }
             }
             offsets = ResumeOffsets.findOffsets(reader, copies);

@@ -42,20 +42,7 @@ class ResumeOffsetsTest implements RangeReader {
     })
     void findsAnOffsetOnlyIfTheLogConfirmsIt(
             String history, String originOffsets, long startOffset, boolean recreated, Long expectedOffset) {
-        logStartOffset = startOffset;
-        Arrays.stream(originOffsets.split(" "))
-                .mapToLong(Long::parseLong)
-                .forEach(offset -> records.add(new LogRecord(
-                        records.size(),
-                        0,
-                        null,
-                        null,
-                        offset < 0
-                                ? new Header[0]
-                                : new Header[] {
-                                    ProduceBatch.createHeader(
-                                            OriginHeader.KEY, new OriginHeader(Uuid.ONE_UUID, 0, offset).encode())
-                                })));
+        appendRecords(originOffsets, startOffset);
         OffsetMapBuilder map = new OffsetMapBuilder(OffsetMap.EMPTY, 0);
         map.startSegment(new OriginPosition(Uuid.ONE_UUID, 0, 10));
         map.addRecord(0, 0, 10);
@@ -68,6 +55,43 @@ class ResumeOffsetsTest implements RangeReader {
                 ResumeOffsets.findOffsets(this, List.of(new ResumeOffsets.Copy(COPY, map.build(0, 0, 0), origin)));
 
         assertThat(offsets.get(COPY)).as(history).isEqualTo(expectedOffset);
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @CsvSource({
+        "recreated copy, '', 0, 0",
+        "killed first worker, 0 1, 0, 2",
+        "unknown start, 10 11, 0,",
+        "emptied copy, 0 1, 2,",
+        "not adopted yet, -1, 0,"
+    })
+    void resumesACopyWithoutAMapOnlyIfItLacksNoEarlierRecord(
+            String history, String originOffsets, long startOffset, Long expectedOffset) {
+        appendRecords(originOffsets, startOffset);
+        OriginTopic origin = new OriginTopic("north", "orders", Uuid.ONE_UUID, 1, Map.of());
+
+        Map<TopicPartition, Long> offsets =
+                ResumeOffsets.findOffsets(this, List.of(new ResumeOffsets.Copy(COPY, OffsetMap.EMPTY, origin)));
+
+        assertThat(offsets.get(COPY)).as(history).isEqualTo(expectedOffset);
+    }
+
+    private void appendRecords(String originOffsets, long startOffset) {
+        logStartOffset = startOffset;
+        Arrays.stream(originOffsets.split(" "))
+                .filter(offset -> !offset.isEmpty())
+                .mapToLong(Long::parseLong)
+                .forEach(offset -> records.add(new LogRecord(
+                        records.size(),
+                        0,
+                        null,
+                        null,
+                        offset < 0
+                                ? new Header[0]
+                                : new Header[] {
+                                    ProduceBatch.createHeader(
+                                            OriginHeader.KEY, new OriginHeader(Uuid.ONE_UUID, 0, offset).encode())
+                                })));
     }
 
     @Override
