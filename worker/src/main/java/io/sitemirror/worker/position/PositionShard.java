@@ -50,9 +50,6 @@ import org.jspecify.annotations.Nullable;
  * log up to its claim, and then reads, stores and commits independently, so that a failed write stops nothing else.
  */
 public final class PositionShard implements ShardReader.Listener, ExchangeShard {
-    /** Covers the default session timeout of 45 s, after which the coordinator has removed dead members itself. */
-    private static final long RESTART_WINDOW_MS = 60_000;
-
     /** A site whose last complete import is older than this may be dark. */
     private static final long SILENCE_TIMEOUT_MS = 6_000;
 
@@ -468,9 +465,7 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
             state.recovery.finishFirstImport();
         }
         sweep.runStep(refreshInterval);
-        boolean restarted =
-                Math.abs(scheduler.getCurrentTimeMillis() - progress.getRestartTimeMs()) < RESTART_WINDOW_MS;
-        activity.setMinMemberLeaderEpoch(restarted ? progress.getRestartLeaderEpoch() : -1);
+        activity.setLastRestart(progress.getRestartLeaderEpoch(), progress.getRestartTimeMs());
         lookupNanos = scheduler.getNanoTime();
         WriteDelay storeDelay = store.findDelay();
         planner.setStoreStalled(

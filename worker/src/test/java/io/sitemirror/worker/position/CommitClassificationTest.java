@@ -266,6 +266,26 @@ class CommitClassificationTest extends CommitScenario {
     }
 
     @Test
+    void formerMembersDoNotBlockAReturningSiteWithinTheirSessionTimeout() {
+        north.coordinator.setSubscribedTopics(
+                GROUP, List.of(north.getPartition(ORIGIN).topic()), "range", 600_000);
+        mesh.advanceSeconds(12);
+        north.stopSite();
+        runConsumer(east, ORIGIN, 500);
+        restartWorkers(north);
+        mesh.advanceSeconds(120);
+        restartWorkers(north);
+
+        runConsumer(east, ORIGIN, 800);
+        assertPositions(800, 800, 800);
+
+        // A member that outlasts its session timeout is alive.
+        mesh.advanceSeconds(500);
+        runConsumer(east, ORIGIN, 900);
+        assertPositions(800, 900, 900);
+    }
+
+    @Test
     void failoverOfOneBrokerThatLeadsBothPartitionsReplacesNoOffsetOfAMember() {
         north.joinGroup(GROUP, List.of(ORIGIN));
         runConsumer(east, ORIGIN, 200);

@@ -125,7 +125,7 @@ class SeedEvidenceTest extends CommitScenario {
     /** What compaction leaves of a group's members, and whether that has their pattern. */
     static Stream<Arguments> listRemainingRecords() {
         return Stream.of(
-                Arguments.of(CoordinatorRecords.createClassicGroup("other", List.of(), 3, "range"), false),
+                Arguments.of(CoordinatorRecords.createClassicGroup("other", List.of(), 3), false),
                 Arguments.of(CoordinatorRecords.createGroupEpoch("other"), false),
                 Arguments.of(CoordinatorRecords.createPatternMatches("other", ".*(orders|audit)", null), true));
     }

@@ -114,7 +114,11 @@ final class SimulatedGroupCoordinator {
     }
 
     long setSubscribedTopics(String group, List<String> topics, String assignor) {
-        LogRecord record = CoordinatorRecords.createClassicGroup(group, topics, 3, assignor);
+        return setSubscribedTopics(group, topics, assignor, 0);
+    }
+
+    long setSubscribedTopics(String group, List<String> topics, String assignor, int sessionTimeoutMs) {
+        LogRecord record = CoordinatorRecords.createClassicGroup(group, topics, 3, assignor, sessionTimeoutMs);
         return getLog(GroupRecord.TOPIC, group)
                 .appendRecords(List.of(new LogRecord(
                         0, clock.getCurrentTimeMillis(), record.key(), record.value(), record.headers())));

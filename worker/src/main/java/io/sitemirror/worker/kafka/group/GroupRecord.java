@@ -23,7 +23,7 @@ public sealed interface GroupRecord {
     /** Replaces the part of the group's subscription that {@code key} names; a null {@code subscription} removes it. */
     record SubscriptionChange(
             String group, String key, @Nullable Subscription subscription) implements GroupRecord {
-        static final String CLASSIC_KEY = "classic";
+        public static final String CLASSIC_KEY = "classic";
         static final String PATTERN_KEY_PREFIX = "pattern:";
 
         /** Returns whether the record shows that consumers had subscribed, and have left. */

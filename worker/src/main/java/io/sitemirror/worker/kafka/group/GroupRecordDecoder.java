@@ -103,10 +103,12 @@ public final class GroupRecordDecoder {
         value.skipTexts(1); // leader
         value.skipBytes(version >= 2 ? Long.BYTES : 0); // currentStateTimestamp
         int memberCount = value.readLength();
+        int sessionTimeoutMs = 0;
         Set<String> topics = new HashSet<>();
         for (int index = 0; index < memberCount; index++) {
             value.skipTexts(version >= 3 ? 4 : 3); // memberId, groupInstanceId, clientId, clientHost
-            value.skipBytes(version >= 1 ? 2 * Integer.BYTES : Integer.BYTES); // rebalanceTimeout, sessionTimeout
+            value.skipBytes(version >= 1 ? Integer.BYTES : 0); // rebalanceTimeout
+            sessionTimeoutMs = Math.max(sessionTimeoutMs, value.readInt());
             FieldReader subscription = new FieldReader(value.readByteBuffer(value.readLength()));
             if (isConsumerGroup && subscription.remaining() > 0) {
                 subscription.skipBytes(Short.BYTES); // version
@@ -115,7 +117,7 @@ public final class GroupRecordDecoder {
             value.skipBytes(value.readLength()); // assignment
             value.skipTaggedFields();
         }
-        return new Subscription(memberCount > 0, Set.copyOf(topics), "", kafkaJs);
+        return new Subscription(memberCount > 0, Set.copyOf(topics), "", kafkaJs, sessionTimeoutMs);
     }
 
     private static Subscription decodeMember(FieldReader value) {

@@ -7,8 +7,10 @@ import java.util.Set;
  *
  * @param pattern a pattern that the broker evaluates, or empty; classic consumers report only its matches
  * @param kafkaJs whether the members use KafkaJS's default assignor; it is not stored
+ * @param sessionTimeoutMs the longest of a classic group's members, or 0 if the broker sets it
  */
-public record Subscription(boolean hasMembers, Set<String> topics, String pattern, boolean kafkaJs) {
+public record Subscription(
+        boolean hasMembers, Set<String> topics, String pattern, boolean kafkaJs, int sessionTimeoutMs) {
     /** The key of the part that marks a share group. */
     public static final String SHARE_GROUP_KEY = "share";
 
@@ -16,6 +18,6 @@ public record Subscription(boolean hasMembers, Set<String> topics, String patter
     public static final String TOPOLOGY_KEY = "topology";
 
     public Subscription(boolean hasMembers, Set<String> topics, String pattern) {
-        this(hasMembers, topics, pattern, false);
+        this(hasMembers, topics, pattern, false, 0);
     }
 }

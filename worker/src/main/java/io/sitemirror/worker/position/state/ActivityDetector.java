@@ -1,5 +1,7 @@
 package io.sitemirror.worker.position.state;
 
+import io.sitemirror.worker.kafka.group.GroupRecord;
+import io.sitemirror.worker.kafka.group.Subscription;
 import io.sitemirror.worker.position.model.CheckpointVersion;
 import io.sitemirror.worker.runtime.Scheduler;
 
@@ -7,8 +9,15 @@ import io.sitemirror.worker.runtime.Scheduler;
 public final class ActivityDetector {
     private static final long CONVERSION_TIMEOUT_MS = 3_000;
 
+    /** Kafka's default for every group protocol. */
+    private static final int DEFAULT_SESSION_TIMEOUT_MS = 45_000;
+
+    /** Covers the coordinator's load, after which the session timeouts begin. */
+    private static final long MEMBER_REMOVAL_MARGIN_MS = 15_000;
+
     private final Scheduler clock;
     private int minMemberLeaderEpoch = -1;
+    private long restartTimeMs;
 
     public ActivityDetector(Scheduler clock) {
         this.clock = clock;
@@ -16,9 +25,10 @@ public final class ActivityDetector {
 
     /**
      * Presumes that the members of a group that has moved away are dead, unless it has a record with at least {@code
-     * leaderEpoch}. A coordinator's failover during a takeover looks like a site's restart too.
+     * leaderEpoch}, until the coordinator has removed dead members itself. A coordinator's failover during a takeover looks like a site's restart too.
      */
-    public void setMinMemberLeaderEpoch(int leaderEpoch) {
+    public void setLastRestart(int leaderEpoch, long timeMs) {
+        restartTimeMs = timeMs;
         minMemberLeaderEpoch = leaderEpoch;
     }
 
@@ -73,6 +83,14 @@ public final class ActivityDetector {
     /** A displaced commit is passive, so it no longer shows a successor that the group has moved away. */
     private boolean isPresumedDead(PositionState position) {
         return position.group.leaderEpoch < minMemberLeaderEpoch
-                && (position.group.hasMovedAway() || position.isDisplaced());
+                && (position.group.hasMovedAway() || position.isDisplaced())
+                && isWithinSessionTimeoutOfRestart(position.group);
+    }
+
+    private boolean isWithinSessionTimeoutOfRestart(GroupState group) {
+        Subscription classic = group.subscriptions.get(GroupRecord.SubscriptionChange.CLASSIC_KEY);
+        long sessionTimeoutMs = Math.max(DEFAULT_SESSION_TIMEOUT_MS, classic == null ? 0 : classic.sessionTimeoutMs());
+        return restartTimeMs != 0
+                && Math.abs(clock.getCurrentTimeMillis() - restartTimeMs) < sessionTimeoutMs + MEMBER_REMOVAL_MARGIN_MS;
     }
 }

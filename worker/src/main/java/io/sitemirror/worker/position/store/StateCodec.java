@@ -105,7 +105,11 @@ public final class StateCodec {
                 group.setSubscription(
                         key.getSubscription(),
                         new Subscription(
-                                stored.getHasMembers(), Set.copyOf(stored.getTopicsList()), stored.getPattern()));
+                                stored.getHasMembers(),
+                                Set.copyOf(stored.getTopicsList()),
+                                stored.getPattern(),
+                                false,
+                                stored.getSessionTimeoutMs()));
             } else if (key.hasBlockIndex()) {
                 StoredPositionBlock block = StoredPositionBlock.parseFrom(value);
                 BlockTables tables = new BlockTables(
@@ -225,6 +229,7 @@ public final class StateCodec {
                                 .setHasMembers(subscription.hasMembers())
                                 .addAllTopics(selectStoredTopics(group, subscription))
                                 .setPattern(subscription.pattern())
+                                .setSessionTimeoutMs(subscription.sessionTimeoutMs())
                                 .setLeaderEpoch(group.leaderEpoch)
                                 .setGroupStartTimeMs(group.getStartTimeMs())
                                 .build());

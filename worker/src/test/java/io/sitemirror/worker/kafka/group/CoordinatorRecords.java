@@ -47,10 +47,11 @@ public final class CoordinatorRecords {
 
     /** Returns a classic group with one member per topic. */
     public static LogRecord createClassicGroup(String group, List<String> topics, int version) {
-        return createClassicGroup(group, topics, version, "range");
+        return createClassicGroup(group, topics, version, "range", 0);
     }
 
-    public static LogRecord createClassicGroup(String group, List<String> topics, int version, String assignor) {
+    public static LogRecord createClassicGroup(
+            String group, List<String> topics, int version, String assignor, int sessionTimeoutMs) {
         GroupMetadataValue value = new GroupMetadataValue()
                 .setProtocolType("consumer")
                 .setProtocol(assignor)
@@ -60,6 +61,7 @@ public final class CoordinatorRecords {
                     .add(new GroupMetadataValue.MemberMetadata()
                             .setMemberId("member")
                             .setClientId("client")
+                            .setSessionTimeout(sessionTimeoutMs)
                             .setAssignment(new byte[3])
                             .setSubscription(ConsumerProtocol.serializeSubscription(
                                             new ConsumerPartitionAssignor.Subscription(List.of(topic)))
