@@ -1,15 +1,24 @@
 # A loss of state lowered a group that had been deleted and reused
 
-**Found by** an independent test of position fixes. Partly open.
+Fixed. **Found by** an independent test of position fixes.
 
 **Symptom.** The group returned to the site of its restart, which had lost its state. It was then in a conflict, or lowered from 14 to 7.
 
-**Cause.** The replay derives the restart without the other sites' versions, and so without its rewind. The replayed deletion left a retired checkpoint, so the translation did not count as unconfirmed.
-The new rule for [restored sites](bug-lost-site-state.md) also took the run for one from before that rewind.
+**Cause.** The replay derives the restart without the other sites' versions and without the seeds, so its version differs from the one that the site had exported.
 
-**Partial fix.** A site's own retired checkpoint confirms no translation. A run with the restart's start ID cannot precede the restart.
+| The replay | Effect | Fix |
+|---|---|---|
+| Leaves the deleted run as a retired checkpoint, which seemed to confirm the next translation | Lowered | Such a checkpoint confirms nothing |
+| Lacks the restart's rewind, and its run can be one second lower. That looked like a restore from before the rewind. | Lowered | A run with the restart's start ID cannot precede it |
+| Takes a commit for a new start that had continued a seed, or a removal that was still pending | Conflict | A start that precedes an exported run takes that run's earlier start ID. A seed's start ID is no longer ahead of the clock. |
+| Adopted the translation, because its only checkpoint was retired | Conflict | It waits for the first import |
+| Translated that retired checkpoint while the other sites were unreachable | Raised from 50 to the deleted run's 200, a skip | It is not translated over a later translation |
 
-**Test.** `StateLossTest.reusedGroupKeepsItsProgressAfterTheLossOfTheState` failed before.
+**How the last four were found.** A first fix passed its test and failed on real processes, because that test had one partition and 2 s between the deletion and the restart.
+A second topic and shorter pauses made 89 of 864 scripted variants fail.
 
-**Open.** On real processes at 035fc4ec, which has that fix, classic and `assign()` groups still fail, and some KIP-848 variants are still lowered.
-The remaining cause is not traced. No further fix was attempted. Expected-to-fail test: None.
+**Tests.** `StateLossTest.reusedGroupKeepsItsProgressAfterTheLossOfTheState`, and `ReusedGroupStateLossTest`, of whose 7 cases 6 failed before.
+
+**Still a conflict.** Without state, a first commit where the group had no offset, or one whose predecessors were all compacted, equals an independent start. That holds with or without a deletion.
+
+**Cost.** None.

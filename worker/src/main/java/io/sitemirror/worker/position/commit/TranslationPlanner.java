@@ -259,7 +259,7 @@ public final class TranslationPlanner {
         if (!position.group.included
                 || position.group.isShareGroup()
                 || merge.winners().isEmpty()
-                || (isAbsent && kind == CheckpointVersion.Kind.RETIRED)) {
+                || (kind == CheckpointVersion.Kind.RETIRED && (isAbsent || followsOwnDeletion(position)))) {
             summary.setState(position, TranslationState.NONE, "", merge);
             return null;
         }
@@ -314,8 +314,18 @@ public final class TranslationPlanner {
     /** Returns whether the translated commit is retired. A seed may have replaced it before that was exported. */
     private boolean hasLostSource(PositionState position, MergeResult merge) {
         return (merge.getKind() == CheckpointVersion.Kind.RETIRED
-                        && (position.hasCheckpoints() || !state.recovery.isUnconfirmed(position)))
+                        && (!state.recovery.isUnconfirmed(position) || hasRemoteCheckpoint(position)))
                 || (merge.getKind() == CheckpointVersion.Kind.SEED && position.hasExactTranslation());
+    }
+
+    /** Returns whether a replayed translation is later than the only checkpoint, which is that of this site's deleted run. */
+    private boolean followsOwnDeletion(PositionState position) {
+        return position.isImported() && position.hasOutdatedCheckpoints() && !hasRemoteCheckpoint(position);
+    }
+
+    private boolean hasRemoteCheckpoint(PositionState position) {
+        return position.getCheckpoints().stream()
+                .anyMatch(checkpoint -> !checkpoint.getSite().equals(state.getScope().site()));
     }
 
     /** Where the group has run, its reset policy decides about a partition that it could have committed and did not. */

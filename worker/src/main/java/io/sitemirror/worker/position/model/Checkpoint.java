@@ -65,7 +65,7 @@ public record Checkpoint(CheckpointVersion version, OriginPosition position, Str
                                     == null)
                     && Objects.equals(version.details().gaps(), former.details().gaps());
             if (version.getRun() < former.getRun()
-                    && (reached || !version.lineage().includes(former.lineage()))) {
+                    && (reached || (!version.lineage().includes(former.lineage()) && !followsRestartOf(former)))) {
                 return previous;
             }
             if (reached && position.offset() < previous.position.offset()) {
@@ -90,10 +90,16 @@ public record Checkpoint(CheckpointVersion version, OriginPosition position, Str
         return version.kind() == CheckpointVersion.Kind.COMMIT
                 && version.getRun() > former.getRun()
                 && version.lineage().startId() == former.lineage().startId()
-                && !former.lineage().isRestartAt(getSite())
+                && !followsRestartOf(former)
                 && former.lineage().includes(version.lineage())
                 && version.lineage().rewinds().getCounter(getSite())
                         < former.lineage().rewinds().getCounter(getSite());
+    }
+
+    /** A run with the start ID of a restart cannot precede it, although a replay derives it without its rewind and one second lower. */
+    private boolean followsRestartOf(CheckpointVersion former) {
+        return (version.lineage().startId() == former.lineage().startId() || version.hasReplayedStart(former))
+                && former.lineage().isRestartAt(getSite());
     }
 
     public ConvertedCommit toConvertedCommit() {

@@ -179,11 +179,15 @@ public record CheckpointVersion(
                 site, kind, lineage, newRuns, passive, conflictSites, details, legacyOverrideCount);
     }
 
-    /** Returns this version as a seed. One that replaces a deleted offset, and is not committed at its site, is a new start. */
-    public CheckpointVersion toSeed(boolean inferred) {
+    /**
+     * Returns this version as a seed. One that replaces a deleted offset, and is not committed at its site, is a new start in
+     * the second of {@code timeMs}. The run can be ahead of that, and so of the commit from which a replay derives the start.
+     */
+    public CheckpointVersion toSeed(boolean inferred, long timeMs) {
+        long startMs = TimeUnit.SECONDS.toMillis(TimeUnit.MILLISECONDS.toSeconds(timeMs));
         Lineage seedLineage = inferred || !isRewind()
                 ? lineage
-                : new Lineage(Lineage.createStartId(site, TimeUnit.SECONDS.toMillis(getRun())), lineage.rewinds());
+                : new Lineage(Lineage.createStartId(site, startMs), lineage.rewinds());
         return new CheckpointVersion(
                 site, Kind.SEED, seedLineage, runs, inferred, conflictSites, details, legacyOverrideCount);
     }
@@ -200,6 +204,7 @@ public record CheckpointVersion(
         boolean hasRewinds = lineage.includes(former.lineage);
         boolean sameStart = lineage.startId() == 0
                 || getRun() == former.getRun()
+                || hasReplayedStart(former)
                 || (samePosition && !(hasRewinds && runs.includes(former.runs)));
         long startId = sameStart ? former.lineage.startId() : lineage.startId();
         if (getRun() == former.getRun() && lineage.startId() != 0) {
@@ -219,6 +224,17 @@ public record CheckpointVersion(
                 hasRewinds || declaresConflict() ? conflictSites : former.conflictSites,
                 ambiguous ? details.withAmbiguousRewind() : details,
                 null);
+    }
+
+    /**
+     * Returns whether this site's start precedes the run of {@code former}, which has another start ID. A replay without the
+     * stored state takes each commit after a deletion for a start, also one that continued a seed or a pending removal.
+     */
+    boolean hasReplayedStart(CheckpointVersion former) {
+        return lineage.isStartedAt(site)
+                && lineage.getStartSeconds() <= former.getRun()
+                && former.lineage.startId() != 0
+                && former.lineage.startId() < lineage.startId();
     }
 
     private CheckpointVersion withRewinds(VersionVector rewinds, Set<String> sites) {

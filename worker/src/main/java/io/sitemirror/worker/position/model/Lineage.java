@@ -17,8 +17,16 @@ public record Lineage(long startId, VersionVector rewinds) {
 
     /** Returns whether the last rewind of {@code site} is the restart that made the start ID. Its counter can be one second ahead. */
     public boolean isRestartAt(String site) {
-        long startSeconds = TimeUnit.MILLISECONDS.toSeconds(startId >> Short.SIZE);
-        return (char) startId == (char) site.hashCode() && Math.abs(rewinds.getCounter(site) - startSeconds) <= 1;
+        return isStartedAt(site) && Math.abs(rewinds.getCounter(site) - getStartSeconds()) <= 1;
+    }
+
+    boolean isStartedAt(String site) {
+        return (char) startId == (char) site.hashCode();
+    }
+
+    /** Returns the time of the start on its site's clock, in the unit of run counters. */
+    long getStartSeconds() {
+        return TimeUnit.MILLISECONDS.toSeconds(startId >> Short.SIZE);
     }
 
     public Lineage join(Lineage other) {

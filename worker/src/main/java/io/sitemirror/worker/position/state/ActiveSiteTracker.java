@@ -305,7 +305,7 @@ final class ActiveSiteTracker {
             state.setLocalCheckpoint(
                     position,
                     superseding.withVersion(
-                            state.internVersion(superseding.version().toSeed(false))));
+                            state.internVersion(superseding.version().toSeed(false, state.getCurrentTimeMillis()))));
         }
     }
 

@@ -794,7 +794,7 @@ public final class ShardState {
                 : CheckpointVersion.createAfter(known, scope.site(), Set.of(), nowMs);
         addSeed(position, inferred);
         position.setSeedDue(false);
-        return internVersion(version.toSeed(inferred));
+        return internVersion(version.toSeed(inferred, nowMs));
     }
 
     /** Queues a seed whose conversion looks up the log end. */
