@@ -2,11 +2,13 @@ package io.sitemirror.worker.position;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sitemirror.testing.KnownBug;
 import io.sitemirror.worker.position.session.ShardId;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A group of two topics is deleted and reused at East, which later replays that history without its stored state. */
 class ReusedGroupStateLossTest extends CommitScenario {
@@ -70,6 +72,66 @@ class ReusedGroupStateLossTest extends CommitScenario {
         mesh.restoreAll();
         mesh.advanceSeconds(20);
         assertPositions("east", 140);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"north, true, true", "north, true, false", "north, false, true", "east, true, true", "east, false, false"})
+    void restartThatNoWorkerHasReadSupersedesTheDeletedRun(String origin, boolean hasMoved, boolean subscribes) {
+        String group = "reports";
+        String otherOrigin = origin.equals("north") ? "east" : "north";
+        if (hasMoved) {
+            ORIGINS.forEach(name -> north.commitPosition(group, name, 50));
+            mesh.advanceSeconds(15);
+        }
+        ORIGINS.forEach(name -> east.commitPosition(group, name, 70));
+        mesh.advanceSeconds(15);
+
+        east.killWorkers();
+        ORIGINS.forEach(name -> east.coordinator.commitOffset(group, east.getPartition(name), null));
+        mesh.advanceSeconds(2);
+        if (subscribes) {
+            east.joinGroup(group, ORIGINS);
+        }
+        east.commitPosition(group, origin, 10);
+        east.leaveGroup(group);
+        mesh.advanceSeconds(10);
+        east.coordinator.getLog(ShardId.STATE_TOPIC, group).truncate(0);
+        east.restoreWorkers();
+        mesh.advanceSeconds(20);
+
+        assertThat(mesh.sites).map(site -> site.fetchPosition(group, origin)).containsOnly(10L);
+        assertThat(mesh.sites).map(site -> site.fetchPosition(group, otherOrigin)).containsExactly(0L, -1L, 0L);
+        assertThat(mesh.sites).flatMap(AbstractSite::getProblemKinds).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"north", "east"})
+    void replayedRestartDoesNotLowerTheRunThatContinuedIt(String origin) {
+        String otherOrigin = origin.equals("north") ? "east" : "north";
+        runAndDeleteGroup(origin, otherOrigin);
+        mesh.advanceSeconds(2);
+        runConsumer(east, otherOrigin, 10);
+        runConsumer(east, origin, 30);
+        east.killWorkers();
+        runConsumer(north, origin, 90);
+
+        restartWithoutState();
+
+        assertPositions(origin, 90);
+    }
+
+    @Test
+    void deletionThatNoWorkerHasReadSurvivesTheLossOfTheState() {
+        runConsumer(east, ORIGIN, 200);
+        east.killWorkers();
+        deleteGroup(east);
+
+        restartWithoutState();
+
+        KnownBug.expectFailure(
+                "state-loss-raises-reused-group",
+                "but was: 200L",
+                () -> assertThat(east.fetchPosition(GROUP, ORIGIN)).isEqualTo(-1));
     }
 
     private void runAndDeleteGroup(String origin, String otherOrigin) {

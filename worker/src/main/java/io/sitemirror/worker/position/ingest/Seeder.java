@@ -517,6 +517,10 @@ final class Seeder {
 
     /** A deleted topic loses its offsets before it leaves the scope. The group is queued again once the result is known. */
     private boolean confirmTopic(PositionState position) {
+        if (state.restarts.awaitsFirstImport(position)) {
+            state.groupsToSeed.add(position.group);
+            return false;
+        }
         boolean confirmed = state.confirmTopic(position, offsets);
         if (!confirmed) {
             state.suspendPosition(position);

@@ -170,6 +170,7 @@ public final class ShardReader {
         boolean control = record.group().equals(session.getControlGroup());
         if (control) {
             claim.applyRecord(record);
+            state.restarts.recordClaim();
         }
         return control || !session.getShard().containsGroup(record.group());
     }

@@ -215,10 +215,14 @@ public record CheckpointVersion(
         if (hasRewinds && startId == lineage.startId()) {
             return this;
         }
+        // The rewind of a replayed start would supersede the runs that have continued the exported one.
+        VersionVector rewinds = hasReplayedStart(former) && lineage.isRestartAt(site) && !declaresConflict()
+                ? lineage.rewinds().withoutSite(site)
+                : lineage.rewinds();
         return new CheckpointVersion(
                 site,
                 kind,
-                new Lineage(startId, lineage.rewinds().join(former.lineage.rewinds())),
+                new Lineage(startId, rewinds.join(former.lineage.rewinds())),
                 runs.join(former.runs),
                 passive,
                 hasRewinds || declaresConflict() ? conflictSites : former.conflictSites,

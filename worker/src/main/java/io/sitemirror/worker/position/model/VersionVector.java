@@ -32,6 +32,12 @@ public record VersionVector(Map<String, Long> counters) {
         return of(joined);
     }
 
+    VersionVector withoutSite(String site) {
+        Map<String, Long> remaining = new HashMap<>(counters);
+        remaining.remove(site);
+        return of(remaining);
+    }
+
     public VersionVector raiseCounter(String site, long counter) {
         return join(new VersionVector(Map.of(site, counter)));
     }

@@ -93,7 +93,7 @@ public final class CommitApplier {
         boolean absent = position.getCommittedOffset() == PositionState.NO_OFFSET;
         if (absent) {
             state.groupsToSeed.add(position.group);
-            detectReuse(position);
+            detectReuse(position, timestampMs);
         }
         boolean arrives = absent && continueFormerIncarnation(position) && !state.isReplaying();
         boolean foreign = isForeignTranslation(position, commit);
@@ -207,10 +207,10 @@ public final class CommitApplier {
      * Requests seeds for the removed offsets of the group, or of the topic, if {@code committed} is the first to have one
      * again. Single offsets of an {@code assign()} consumer expire while it runs, which changes nothing at other sites.
      */
-    private void detectReuse(PositionState committed) {
+    private void detectReuse(PositionState committed, long timestampMs) {
         Collection<PositionState> positions = committed.group.positions.values();
         if (committed.group.hasOwnCommit()) {
-            if (!committed.isRemoved()) {
+            if (!committed.isRemoved() && !state.restarts.hasLostDeletedRun(committed)) {
                 return;
             }
             positions = positions.stream()
@@ -218,6 +218,7 @@ public final class CommitApplier {
                     .toList();
         }
         if (positions.stream().noneMatch(PositionState::hasOwnCommit)) {
+            positions.forEach(position -> state.restarts.restoreDeletedRun(position, timestampMs));
             positions.stream().filter(PositionState::isRemoved).forEach(position -> {
                 position.setSeedDue(true);
                 state.requestStore(position);

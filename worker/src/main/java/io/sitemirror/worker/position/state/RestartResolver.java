@@ -1,5 +1,6 @@
 package io.sitemirror.worker.position.state;
 
+import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.position.model.Checkpoint;
 import io.sitemirror.worker.position.model.CheckpointVersion;
 import io.sitemirror.worker.position.model.Lineage;
@@ -17,8 +18,43 @@ public final class RestartResolver {
 
     private final ShardState state;
 
+    /** Whether the log has shown an owner of the shard, which has exported the commits that follow its claim. */
+    private boolean claimRead;
+
     RestartResolver(ShardState state) {
         this.state = state;
+    }
+
+    public void recordClaim() {
+        claimRead = true;
+    }
+
+    /** Returns whether the replay has removed a commit of which the loaded state has no checkpoint, although other sites may. */
+    boolean hasLostDeletedRun(PositionState position) {
+        return claimRead
+                && state.isReplaying()
+                && position.isOwnCommitRemoved()
+                && !position.hasCheckpoints()
+                && state.getScope().includesPartition(position.partition);
+    }
+
+    /** Gives such a position a retired checkpoint, so that the restart at {@code restartTimeMs} supersedes the deleted run. */
+    void restoreDeletedRun(PositionState position, long restartTimeMs) {
+        MirrorScope.Topic topic = state.getScope().topics().get(position.partition.topic());
+        if (topic != null && hasLostDeletedRun(position)) {
+            // The restart then gets the counter of its own second, like the version that a former owner derived.
+            CheckpointVersion run = CheckpointVersion.startRun(
+                    List.of(), state.getScope().site(), Lineage.ROOT, restartTimeMs - TimeUnit.SECONDS.toMillis(1));
+            OriginPosition start = new OriginPosition(topic.originId(), OriginPosition.UNKNOWN_EPOCH, 0);
+            state.setLocalCheckpoint(position, new Checkpoint(state.internVersion(run.toRetired()), start, ""));
+        }
+    }
+
+    /** Returns whether a seed for the removed offset must wait for other sites' versions, which it could not supersede later. */
+    public boolean awaitsFirstImport(PositionState position) {
+        return state.recovery.isFirstImportExpected()
+                && position.getVersions().stream()
+                        .allMatch(version -> version.site().equals(state.getScope().site()));
     }
 
     /** Records that the committed offset is about to be removed. A deletion during a conflict withdraws from it instead. */
