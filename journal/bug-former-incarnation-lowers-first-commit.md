@@ -11,5 +11,10 @@ The history failed in 5 of 12 runs at fb9c3faa, and in none of 12 with the fix.
 
 **Test.** `RestartWithoutOffsetTest.rewindInADeletedTopicDoesNotLowerTheFirstCommitInItsNextIncarnation` failed before, with a false conflict. The first fix missed a commit that precedes the catalog.
 
-**What remains.** An independent test of the fix found the conflict again for a commit within 1 s of the recreation, while the catalog still has the former ID. `commitsBeforeTheCatalogShowsARecreationAreNoConflict` is expected to fail.
-Correcting the version before its conversion fixed that test and the real history. It was not kept, because `GroupMovesIT.distinguishesTheIncarnationsOfARecreatedTopic` failed in its only run with it: a new group got no offset at Harbor. That cause was not found.
+**Second fix.** An independent test of the fix found the conflict again for a commit within 1 s of the recreation, while the catalog still has the former ID.
+The version of such a commit is now replaced when its topic is confirmed, which precedes its conversion and every translation. `commitsBeforeTheCatalogShowsARecreationAreNoConflict` failed before in all 4 cases.
+
+**Wrong guesses.** An earlier version of this fix was dropped because `GroupMovesIT` failed with it. A [race between catalog subscribers](bug-catalog-race-drops-first-commit.md) has that symptom without it.
+The next version let the caller of the confirmation convert the commit that it had read before, which exported a second commit's declared conflict.
+
+**Cost.** Such a commit is exported one tick and one store later.

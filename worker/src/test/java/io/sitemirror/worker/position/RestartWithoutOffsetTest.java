@@ -2,13 +2,13 @@ package io.sitemirror.worker.position;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sitemirror.testing.KnownBug;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
 import java.util.Map;
 import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A group commits again at North after its offset there was removed, and moves to East before that commit has left. */
@@ -129,20 +129,24 @@ class RestartWithoutOffsetTest extends CommitScenario {
         assertNoProblem();
     }
 
-    @Test
-    void commitsBeforeTheCatalogShowsARecreationAreNoConflict() {
-        runConsumer(east, ORIGIN, 20);
+    @ParameterizedTest
+    @CsvSource({"20, 1", "20, 2", "150, 1", "150, 2"})
+    void commitsBeforeTheCatalogShowsARecreationAreNoConflict(long offsetAtEast, int commitCount) {
+        runConsumer(east, ORIGIN, offsetAtEast);
 
         north.setCatalogCurrent(false);
-        deleteAndCommit(north, 70);
-        commitAndWait(north, 80);
+        deleteAndCommit(north, 200);
+        if (commitCount > 1) {
+            commitAndWait(north, 201);
+        }
         OriginTopic recreated = new OriginTopic(ORIGIN, "orders", new Uuid(2, 2), 1, Map.of());
         north.catalog.set(new TopicCatalog(
                 true, Map.of("orders", recreated), north.catalog.get().remoteTopics(), Map.of()));
         north.setCatalogCurrent(true);
         mesh.advanceSeconds(15);
 
-        KnownBug.expectFailure("former-incarnation-lowers-first-commit", "position_conflict", this::assertNoProblem);
+        assertNoProblem();
+        assertPositions(199 + commitCount, 199 + commitCount, 199 + commitCount);
     }
 
     private void deleteAndCommit(SimulatedSite site, long offset) {

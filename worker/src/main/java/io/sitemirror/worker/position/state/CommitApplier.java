@@ -95,7 +95,7 @@ public final class CommitApplier {
             state.groupsToSeed.add(position.group);
             detectReuse(position, timestampMs);
         }
-        boolean arrives = absent && continueFormerIncarnation(position) && !state.isReplaying();
+        boolean arrives = absent && state.recreations.continueLineage(position) && !state.isReplaying();
         boolean foreign = isForeignTranslation(position, commit);
         // An absent offset that has a lineage was compacted, possibly together with an unread rewind.
         boolean rewind = (absent || reset || commit.offset() < position.getCommittedOffset()) && !foreign && !arrives;
@@ -224,28 +224,6 @@ public final class CommitApplier {
                 state.requestStore(position);
             });
         }
-    }
-
-    /** Adopts the lineage of commits in a former incarnation, if there are any. An origin translates them to its log start. */
-    private boolean continueFormerIncarnation(PositionState position) {
-        MirrorScope scope = state.getScope();
-        MergeResult merge = position.mergeVersions();
-        String topic = position.partition.topic();
-        // The commit can precede the catalog that has the new incarnation.
-        boolean isOrigin = scope.topics().containsKey(topic)
-                ? scope.isOrigin(position.partition)
-                : !scope.isCopyName(topic) && !scope.excludedTopics().contains(topic);
-        if (isOrigin
-                && merge.getKind() == CheckpointVersion.Kind.COMMIT
-                && !merge.isIndependent()
-                && position.getCheckpoints().stream()
-                        .filter(checkpoint -> merge.includesSite(checkpoint.getSite()))
-                        .noneMatch(checkpoint ->
-                                checkpoint.position().topicId().equals(scope.findLocalTopicId(position.partition)))) {
-            position.setLineage(CheckpointVersion.joinLineages(merge.winners()));
-            return true;
-        }
-        return false;
     }
 
     /** Applies the arrival of the first member at {@code timeMs}. */

@@ -52,6 +52,7 @@ public final class ShardState {
     public final PresumedSeeds presumedSeeds = new PresumedSeeds(this);
     public final KnownTopics knownTopics = new KnownTopics(this);
     final ActiveSiteTracker activeSites = new ActiveSiteTracker(this);
+    final RecreationResolver recreations = new RecreationResolver(this);
     private final RemovedCommits removedCommits = new RemovedCommits(this);
     private final List<PositionState> versionsToStore = new ArrayList<>();
     private final List<PositionState> requiredStores = new ArrayList<>();
@@ -512,9 +513,11 @@ public final class ShardState {
             position.setSeedDue(false);
         }
         position.setRemovalPending(false);
+        boolean corrected = !topicId.equals(position.getLocalTopicId()) && recreations.correctFirstCommit(position);
         position.setLocalTopicId(topicId);
         requestStore(position);
-        return true;
+        // The caller holds the replaced version, and is run again with the new one.
+        return !corrected;
     }
 
     /** Where the group last ran, the retirement supersedes the commits of its former sites, which may be unreachable. */
