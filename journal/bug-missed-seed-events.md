@@ -25,7 +25,7 @@ All new seeds of an outage are [presumed](bug-unrelated-new-topic.md): they stay
 
 **Not fixed here.** Seeds 66085, 74061 and 77798 are delays. A site returns, and 1.5 s later a broker with its state or offset sync partitions fails.
 The offset in a new copy arrives within a second of that failover's end; see [the state partition](bug-rewind-waits-for-state-partition.md).
-`OpenSeedBugsTest.newCopyGetsItsOffsetWhileItsOffsetSyncsHaveNoLeader` is expected to fail. No fix was built for it.
+The wait for the offset syncs is [fixed](bug-empty-copy-waits-for-syncs.md).
 
 ## The other seeds with a deleted copy
 

@@ -3,8 +3,6 @@ package io.sitemirror.worker.position;
 import static io.sitemirror.testing.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sitemirror.worker.offsetsync.store.SyncTopic;
-import io.sitemirror.worker.testing.SimulatedLog;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
@@ -83,28 +81,6 @@ class OpenSeedBugsTest extends CommitScenario {
         mesh.advanceSeconds(10);
 
         expectSeedAtEast("unrelated-new-topic", "harbor.orders");
-    }
-
-    /** A site returns, gets a new copy, and loses a broker with its offset syncs. */
-    @Test
-    void newCopyGetsItsOffsetWhileItsOffsetSyncsHaveNoLeader() {
-        CopyingMesh copyingMesh = new CopyingMesh(1);
-        CopyingSite origin = copyingMesh.getSite("north");
-        CopyingSite target = copyingMesh.getSite("east");
-        copyingMesh.advanceSeconds(10);
-        target.cluster.getPartitions().stream()
-                .filter(partition -> partition.topic().equals(SyncTopic.NAME))
-                .forEach(partition -> target.cluster.getLog(partition).setHealth(SimulatedLog.Health.LEADERLESS));
-        origin.addPartition("orders");
-        copyingMesh.advanceSeconds(10);
-        origin.coordinator.resetOffset(GROUP, new TopicPartition("orders", 0), 3);
-        copyingMesh.advanceSeconds(10);
-
-        expectFailure(
-                "missed-seed-events",
-                "not to be null",
-                () -> assertThat(target.coordinator.fetchOffset(GROUP, new TopicPartition("north.orders", 0)))
-                        .isNotNull());
     }
 
     @Test

@@ -13,7 +13,7 @@ public final class TailProbe {
     public interface Listener {
         boolean isResultPending();
 
-        /** Returns the offset up to which the copy is mapped. */
+        /** Returns the offset up to which the copy is mapped, or -1 if it has no map. */
         long getMappedEndOffset();
 
         /** Returns the time in which the syncs of an appended record are expected. */
@@ -26,7 +26,7 @@ public final class TailProbe {
     private final Backoff backoff = new Backoff(Duration.ofMillis(250), Duration.ofSeconds(1));
     private final PartitionReader reader;
     private final Listener listener;
-    private long scannedEndOffset;
+    private long scannedEndOffset = -1;
     private boolean active;
     private boolean syncReceived;
 
@@ -45,7 +45,7 @@ public final class TailProbe {
 
     public void onSyncReceived() {
         syncReceived = true;
-        scannedEndOffset = 0;
+        scannedEndOffset = -1;
     }
 
     /** Aligned deadlines let the lookups of all partitions share one request per broker. */

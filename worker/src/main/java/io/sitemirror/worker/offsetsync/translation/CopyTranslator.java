@@ -55,6 +55,10 @@ final class CopyTranslator extends PartitionTranslator implements TailProbe.List
     private boolean compacted;
     private boolean storeLoaded;
     private boolean inexactBeforeLoad;
+
+    /** Whether the last scan of the headers found no copied record. */
+    private boolean foundEmpty;
+
     private TailProbe tailProbe;
 
     /** A map with records beyond the stored one, valid in the current leader epoch. */
@@ -158,7 +162,7 @@ final class CopyTranslator extends PartitionTranslator implements TailProbe.List
 
     @Override
     public long getMappedEndOffset() {
-        return storeLoaded ? storedMap.progress().copyEndOffset() : 0;
+        return storeLoaded ? storedMap.progress().copyEndOffset() : -1;
     }
 
     @Override
@@ -172,6 +176,7 @@ final class CopyTranslator extends PartitionTranslator implements TailProbe.List
         MapRecovery recovery = new MapRecovery(reader, prefix, log.getLeaderEpoch(), endOffset, builder -> {
             SyncVersion version = base.getVersion();
             OffsetMap map = builder.build(version.fenceLeaderEpoch(), version.fenceOffset(), version.sequence());
+            foundEmpty = map.segments().isEmpty();
             if (storedMap.getVersion().hasSameSegments(version)
                     && map.getRecordsEndOffset()
                             > (search == null ? 0 : search.map().getRecordsEndOffset())) {
@@ -234,6 +239,7 @@ final class CopyTranslator extends PartitionTranslator implements TailProbe.List
             adoptedRecords.discardLookups();
         }
         checkedGroupOffset = 0;
+        foundEmpty = false;
         endLookupPending = false;
         epochCheck.discardLookups();
         tailProbe = new TailProbe(reader, this);
@@ -373,7 +379,10 @@ final class CopyTranslator extends PartitionTranslator implements TailProbe.List
     LocalPosition findLocalPosition(OriginPosition position, @Nullable List<OriginGap> gaps, long groupOffset) {
         CopySearch validatedSearch = getSearch();
         if (validatedSearch == null) {
-            return null;
+            // A copy that has never had a record needs no map. Without an offset, a consumer could start after its first ones.
+            return !storeLoaded && foundEmpty && log.getStartOffset() == 0 && groupOffset <= 0
+                    ? log.createPosition(0, LocalPosition.Kind.CLAMPED)
+                    : null;
         }
         CopySearch currentSearch = validatedSearch.withPassedGaps(position, gaps);
         LocalPosition result =
