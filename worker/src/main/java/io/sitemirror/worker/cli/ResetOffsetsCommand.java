@@ -248,7 +248,7 @@ final class ResetOffsetsCommand implements Callable<Integer> {
             for (RemoteTopic copy : site.readCatalog().remoteTopics().values()) {
                 if (names.contains(copy.name())) {
                     requireOrigin(copy.name(), copy);
-                    check.checkCopy(copy, connection, time.toInstant().toEpochMilli());
+                    check.checkCopy(consumer, copy, connection, time.toInstant().toEpochMilli());
                 }
             }
         } catch (IOException e) {

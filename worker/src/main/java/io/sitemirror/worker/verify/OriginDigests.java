@@ -89,7 +89,13 @@ final class OriginDigests implements RangeReader.RecordHandler {
                                 : new OffsetRange(Math.max(range.firstOffset(), lowerBound), range.endOffset())));
         reader.readRanges(ranges, (partition, record) -> {
             boolean found = record.timestamp() >= timestampMs;
-            Objects.requireNonNull(exportedRanges.get(partition)).result.setTimestampFound(found);
+            if (found) {
+                Objects.requireNonNull(exportedRanges.get(partition))
+                        .result
+                        .setTimestampFound(true)
+                        .setFoundRecord(hasher.hashRecord(record, record.offset(), Arrays.asList(record.headers())))
+                        .setFoundTimestampMs(record.timestamp());
+            }
             return !found;
         });
     }
