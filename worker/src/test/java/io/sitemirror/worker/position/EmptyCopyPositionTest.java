@@ -34,7 +34,8 @@ class EmptyCopyPositionTest {
 
         setSyncHealth(SimulatedLog.Health.WRITABLE);
         mesh.advanceSeconds(15);
-        assertThat(copy.toIndex(east.coordinator.fetchOffset(GROUP, copy.partition).offset()))
+        assertThat(copy.toIndex(
+                        east.coordinator.fetchOffset(GROUP, copy.partition).offset()))
                 .isEqualTo(north.findLog(PARTITION).toIndex(3));
     }
 

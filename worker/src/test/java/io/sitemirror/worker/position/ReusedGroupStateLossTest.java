@@ -75,7 +75,13 @@ class ReusedGroupStateLossTest extends CommitScenario {
     }
 
     @ParameterizedTest
-    @CsvSource({"north, true, true", "north, true, false", "north, false, true", "east, true, true", "east, false, false"})
+    @CsvSource({
+        "north, true, true",
+        "north, true, false",
+        "north, false, true",
+        "east, true, true",
+        "east, false, false"
+    })
     void restartThatNoWorkerHasReadSupersedesTheDeletedRun(String origin, boolean hasMoved, boolean subscribes) {
         String group = "reports";
         String otherOrigin = origin.equals("north") ? "east" : "north";
@@ -100,7 +106,9 @@ class ReusedGroupStateLossTest extends CommitScenario {
         mesh.advanceSeconds(20);
 
         assertThat(mesh.sites).map(site -> site.fetchPosition(group, origin)).containsOnly(10L);
-        assertThat(mesh.sites).map(site -> site.fetchPosition(group, otherOrigin)).containsExactly(0L, -1L, 0L);
+        assertThat(mesh.sites)
+                .map(site -> site.fetchPosition(group, otherOrigin))
+                .containsExactly(0L, -1L, 0L);
         assertThat(mesh.sites).flatMap(AbstractSite::getProblemKinds).isEmpty();
     }
 

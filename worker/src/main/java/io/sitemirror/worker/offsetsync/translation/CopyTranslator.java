@@ -379,7 +379,8 @@ final class CopyTranslator extends PartitionTranslator implements TailProbe.List
     LocalPosition findLocalPosition(OriginPosition position, @Nullable List<OriginGap> gaps, long groupOffset) {
         CopySearch validatedSearch = getSearch();
         if (validatedSearch == null) {
-            // A copy that has never had a record needs no map. Without an offset, a consumer could start after its first ones.
+            // A copy that has never had a record needs no map. Without an offset, a consumer could start after its
+            // first ones.
             return !storeLoaded && foundEmpty && log.getStartOffset() == 0 && groupOffset <= 0
                     ? log.createPosition(0, LocalPosition.Kind.CLAMPED)
                     : null;

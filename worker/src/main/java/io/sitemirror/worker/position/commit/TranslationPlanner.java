@@ -325,7 +325,8 @@ public final class TranslationPlanner {
 
     private boolean hasRemoteCheckpoint(PositionState position) {
         return position.getCheckpoints().stream()
-                .anyMatch(checkpoint -> !checkpoint.getSite().equals(state.getScope().site()));
+                .anyMatch(checkpoint ->
+                        !checkpoint.getSite().equals(state.getScope().site()));
     }
 
     /** Where the group has run, its reset policy decides about a partition that it could have committed and did not. */

@@ -44,8 +44,8 @@ final class RecreationResolver {
                         && !version.declaresConflict())) {
             return false;
         }
-        CheckpointVersion run = CheckpointVersion.startRun(
-                known, version.site(), lineage, TimeUnit.SECONDS.toMillis(version.getRun()));
+        CheckpointVersion run =
+                CheckpointVersion.startRun(known, version.site(), lineage, TimeUnit.SECONDS.toMillis(version.getRun()));
         state.withholdExport(position);
         position.addCommit(
                 new PositionState.LocalCommit(

@@ -54,7 +54,8 @@ public final class RestartResolver {
     public boolean awaitsFirstImport(PositionState position) {
         return state.recovery.isFirstImportExpected()
                 && position.getVersions().stream()
-                        .allMatch(version -> version.site().equals(state.getScope().site()));
+                        .allMatch(version ->
+                                version.site().equals(state.getScope().site()));
     }
 
     /** Records that the committed offset is about to be removed. A deletion during a conflict withdraws from it instead. */
