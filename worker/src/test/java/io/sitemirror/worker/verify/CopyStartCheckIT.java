@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.sitemirror.client.OriginHeader;
-import io.sitemirror.worker.testing.EmbeddedKafka;
 import io.sitemirror.worker.kafka.KafkaClients;
 import io.sitemirror.worker.kafka.TimestampSearch;
 import io.sitemirror.worker.kafka.fetch.BrokerRangeReader;
+import io.sitemirror.worker.testing.EmbeddedKafka;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
 import java.io.IOException;
