@@ -112,15 +112,8 @@ public final class CommitApplier {
         boolean ambiguous = (own != null && own.lineage().equals(version.lineage()))
                 ? own.details().ambiguousRewind()
                 : rewind && mayBeAdvance && position.getLineage() != null;
-        CommitDetails details = ambiguous ? version.details().withAmbiguousRewind() : version.details();
-        // Compaction can remove the subscription that preceded a replayed commit.
-        List<String> patterns = position.group.getTopicsToSeed().contains(position.partition.topic())
-                ? position.group.getPatterns()
-                : Objects.requireNonNullElse(own, version).details().patterns();
-        boolean stateful = isStatefulApplication(position, commit);
-        version = state.internVersion(
-                version.withDetails(details.withCommitFacts(patterns, foreign && resemblesReset, stateful)
-                        .withAssignedEpoch(patterns == null && history.hasLeaderEpoch())));
+        version = ambiguous ? version.withDetails(version.details().withAmbiguousRewind()) : version;
+        version = addCommitFacts(position, commit, version, own, foreign && resemblesReset);
         if (position.getUnclamped() != null) {
             position.setClampedEndOffset(position.getUnclamped().offset());
         }
@@ -146,6 +139,22 @@ public final class CommitApplier {
                 && position.mergeVersions().getKind() == CheckpointVersion.Kind.COMMIT) {
             position.setLineage(new Lineage(lineage.startId(), VersionVector.EMPTY));
         }
+    }
+
+    /** Returns {@code version} with what {@code commit} shows about its client. {@code own} is this site's previous version. */
+    private CheckpointVersion addCommitFacts(
+            PositionState position,
+            GroupRecord.OffsetCommit commit,
+            CheckpointVersion version,
+            @Nullable CheckpointVersion own,
+            boolean foreign) {
+        // Compaction can remove the subscription that preceded a replayed commit.
+        List<String> patterns = position.group.getTopicsToSeed().contains(position.partition.topic())
+                ? position.group.getPatterns()
+                : Objects.requireNonNullElse(own, version).details().patterns();
+        return state.internVersion(version.withDetails(version.details()
+                .withCommitFacts(patterns, foreign, isStatefulApplication(position, commit))
+                .withAssignedEpoch(patterns == null && position.getHistory().hasLeaderEpoch())));
     }
 
     /** An idle member's commit equals an {@code explicitReset} once compaction has removed its subscription and the previous offset. */
