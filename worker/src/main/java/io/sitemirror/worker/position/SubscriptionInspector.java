@@ -126,6 +126,14 @@ final class SubscriptionInspector {
                                         || lastSubscription.contains(partition.topic())))) {
             summary.setPartlyMirrored(true);
         }
+        // Kafka accepts no commit in a partition that does not exist, so the catalog lacks an added one.
+        if (group.positions.values().stream()
+                .anyMatch(position -> position.hasOwnCommit()
+                        && position.getUnconvertedCommit() != null
+                        && !scope.includesPartition(position.partition)
+                        && scope.findExportedOrigin(position.partition, target) != null)) {
+            summary.setLookupPending(true);
+        }
     }
 
     /** A stopped group's subscription may predate {@code otherTopic}; another site's commits then show the pattern. */

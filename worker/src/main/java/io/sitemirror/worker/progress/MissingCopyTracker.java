@@ -95,9 +95,7 @@ public final class MissingCopyTracker {
             int missingCount = 0;
             long lagMs = flow.lagMs();
             long retentionMarginMs = flow.retentionMarginMs();
-            for (OriginTopic topic : (siteExports == null ? SiteExports.EMPTY : siteExports)
-                    .topics()
-                    .values()) {
+            for (OriginTopic topic : (siteExports == null ? SiteExports.EMPTY : siteExports).getExpectedTopics()) {
                 int partitionCount = countMissingPartitions(topic);
                 if (partitionCount > 0) {
                     long sinceMs = missingSinceMsByTopic.getOrDefault(topic.name(), exportsKnownMs);

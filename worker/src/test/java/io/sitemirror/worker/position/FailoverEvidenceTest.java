@@ -407,6 +407,16 @@ class FailoverEvidenceTest extends PositionScenario {
     }
 
     @Test
+    void waitsForACommitInAPartitionThatTheSourcesCatalogLacks() {
+        north.commitPosition(READER, ORIGIN, 200);
+        north.coordinator.commitOffset(READER, new TopicPartition("orders", 1), new OffsetAndMetadata(100));
+        assertThat(runFailover(east, null).state()).isEqualTo(State.CHECKPOINT_PENDING);
+
+        List.of(north, east, harbor).forEach(site -> site.setPartitionCount(2));
+        assertThat(runFailover(east, null).state()).isEqualTo(State.READY);
+    }
+
+    @Test
     void groupOfAnExcludedTopicIsActiveAtItsSource() {
         north.joinGroup(READER, List.of(ORIGIN));
         north.commitPosition(READER, ORIGIN, 200);

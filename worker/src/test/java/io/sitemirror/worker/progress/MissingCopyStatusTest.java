@@ -76,6 +76,32 @@ class MissingCopyStatusTest {
     }
 
     @Test
+    void partitionsThatTheirOriginFailsToExportLag() {
+        createCopy(8);
+        List<OriginTopic> unexportedTopics = List.of(
+                new OriginTopic("north", "orders", ORDERS.topicId(), 10, Map.of()),
+                new OriginTopic("north", "payments", new Uuid(3, 3), 1, Map.of()));
+        exports.put(
+                "north",
+                new SiteExports(
+                        Map.of("orders", ORDERS),
+                        Set.of(),
+                        false,
+                        false,
+                        Map.of(),
+                        "",
+                        false,
+                        Set.of(),
+                        List.of(),
+                        unexportedTopics));
+
+        SiteStatus.Flow flow = new Leader(1).getStatusAfter(20_000).flows().get(0);
+
+        assertThat(flow.catchUp().laggingPartitionCount()).isEqualTo(3);
+        assertThat(flow.lagMs()).isGreaterThanOrEqualTo(20_000);
+    }
+
+    @Test
     void topicThatThisSiteExcludesDoesNotLag() {
         config.set(TestConfigs.createThreeSites("topics: {exclude: [orders]}"));
 

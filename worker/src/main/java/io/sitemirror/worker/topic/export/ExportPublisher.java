@@ -124,6 +124,10 @@ public final class ExportPublisher {
                     .setAclsUnreadable(next.aclsUnreadable())
                     .addAllUnpurgedTopics(next.unpurgedTopics())
                     .addAllDenialVersions(next.denialVersions())
+                    .addAllUnexportedTopics(next.unexportedTopics().stream()
+                            .limit(MAX_TOPICS_PER_MESSAGE)
+                            .map(TopicCodec::encodeTopic)
+                            .toList())
                     .build());
         }
 

@@ -10,6 +10,7 @@ import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.TopicCodec;
 import java.io.IOException;
 import java.net.ProtocolException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -61,6 +62,10 @@ public final class ExportReceiver implements ConnectionHandler {
         update.getRemovedTopicsList().forEach(name -> setRecordSizes(name, List.of()));
         update.getRecordSizesList().forEach(sizes -> setRecordSizes(sizes.getName(), sizes.getSizesList()));
         if (update.getComplete()) {
+            List<OriginTopic> unexportedTopics = new ArrayList<>();
+            for (TopicState topic : update.getUnexportedTopicsList()) {
+                unexportedTopics.add(TopicCodec.decodeTopic(origin, topic, Map.of()));
+            }
             listener.accept(new SiteExports(
                     new HashMap<>(topics),
                     new HashSet<>(acls),
@@ -70,7 +75,8 @@ public final class ExportReceiver implements ConnectionHandler {
                     update.getCatalogId(),
                     update.getAclsUnreadable(),
                     Set.copyOf(update.getUnpurgedTopicsList()),
-                    List.copyOf(update.getDenialVersionsList())));
+                    List.copyOf(update.getDenialVersionsList()),
+                    unexportedTopics));
         }
     }
 

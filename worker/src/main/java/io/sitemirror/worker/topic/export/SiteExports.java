@@ -1,6 +1,8 @@
 package io.sitemirror.worker.topic.export;
 
 import io.sitemirror.worker.topic.OriginTopic;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -19,6 +21,7 @@ import org.apache.kafka.common.acl.AclBinding;
  * @param aclsUnreadable whether the site should export ACLs and may have some, but could not read them
  * @param unpurgedTopics the repartition topics whose old records nobody deletes
  * @param denialVersions random IDs of the recent states of the denials, ending with that of {@code acls}; empty if unknown
+ * @param unexportedTopics without configs, the listed topics that {@code topics} lacks or has with another ID or fewer partitions
  */
 public record SiteExports(
         Map<String, OriginTopic> topics,
@@ -29,7 +32,8 @@ public record SiteExports(
         String catalogId,
         boolean aclsUnreadable,
         Set<String> unpurgedTopics,
-        List<Long> denialVersions) {
+        List<Long> denialVersions,
+        List<OriginTopic> unexportedTopics) {
     public static final SiteExports EMPTY = new SiteExports(Map.of(), Set.of(), false);
 
     public SiteExports(Map<String, OriginTopic> topics, Set<AclBinding> acls, boolean aclsListed) {
@@ -42,7 +46,17 @@ public record SiteExports(
             boolean aclsListed,
             boolean aclsUnfiltered,
             Map<String, List<Long>> recordSizes) {
-        this(topics, acls, aclsListed, aclsUnfiltered, recordSizes, "", false, Set.of(), List.of());
+        this(topics, acls, aclsListed, aclsUnfiltered, recordSizes, "", false, Set.of(), List.of(), List.of());
+    }
+
+    /** Returns all topics that a target should have, including the {@link #unexportedTopics}. */
+    public Collection<OriginTopic> getExpectedTopics() {
+        if (unexportedTopics.isEmpty()) {
+            return topics.values();
+        }
+        Map<String, OriginTopic> expected = new HashMap<>(topics);
+        unexportedTopics.forEach(topic -> expected.put(topic.name(), topic));
+        return expected.values();
     }
 
     public List<Long> getRecordSizes(String name) {

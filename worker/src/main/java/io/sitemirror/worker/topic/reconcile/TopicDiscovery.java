@@ -2,6 +2,8 @@ package io.sitemirror.worker.topic.reconcile;
 
 import io.sitemirror.worker.kafka.metadata.TopicLister.ListedTopic;
 import io.sitemirror.worker.topic.CopyConfigs;
+import io.sitemirror.worker.topic.OriginTopic;
+import io.sitemirror.worker.topic.TopicCatalog;
 import io.sitemirror.worker.topic.TopicNames;
 import io.sitemirror.worker.topic.TopicNames.Exclusion;
 import io.sitemirror.worker.topic.catalog.CatalogEntry;
@@ -10,6 +12,7 @@ import io.sitemirror.worker.topic.catalog.CatalogEntry.Local;
 import io.sitemirror.worker.topic.catalog.CatalogState;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -86,6 +89,26 @@ final class TopicDiscovery {
         unconfirmedChanges = changes;
         entries.add(new ListingComplete());
         context.store().updateEntries(entries, deletions);
+    }
+
+    /** Returns, by name and without configs, the topics of {@code listing} that should be exported, but are not yet. */
+    List<OriginTopic> findUnexportedTopics(Map<String, ListedTopic> listing) {
+        CatalogState state = context.store().getState();
+        TopicCatalog catalog = context.store().getCatalog().get();
+        return listing.values().stream()
+                .filter(topic -> !isExported(catalog, topic.name(), topic.topicId(), topic.partitionCount())
+                        && state.getCopy(topic.name()) == null
+                        && findExclusion(topic.name()).isEmpty()
+                        && !isUnknownCopy(topic, state.getLocal(topic.name())))
+                .map(topic -> new OriginTopic(
+                        context.site(), topic.name(), topic.topicId(), topic.partitionCount(), Map.of()))
+                .sorted(Comparator.comparing(OriginTopic::name))
+                .toList();
+    }
+
+    static boolean isExported(TopicCatalog catalog, String name, Uuid topicId, int partitionCount) {
+        OriginTopic exported = catalog.exportedTopics().get(name);
+        return exported != null && exported.topicId().equals(topicId) && exported.partitionCount() >= partitionCount;
     }
 
     /** After a loss of the catalog, only its configs identify the copy of a site that is no longer configured. */

@@ -69,6 +69,9 @@ public final class TopicManager implements AutoCloseable {
     /** The exports other than topics; null until this worker, as the leader, has tried to read the ACLs. */
     private volatile @Nullable SiteExports leaderExports;
 
+    /** As of the last listing. The catalog may have gained them since. */
+    private volatile List<OriginTopic> unexportedTopics = List.of();
+
     private long cycleIntervalMs = MIN_CYCLE_INTERVAL_MS;
 
     private TopicManager(
@@ -161,7 +164,12 @@ public final class TopicManager implements AutoCloseable {
                         exports.unpurgedTopics().stream()
                                 .filter(topics::containsKey)
                                 .collect(Collectors.toSet()),
-                        exports.denialVersions());
+                        exports.denialVersions(),
+                        unexportedTopics.stream()
+                                .filter(topic -> config.hasFlow(context.site(), target, topic.name())
+                                        && !TopicDiscovery.isExported(
+                                                catalog, topic.name(), topic.topicId(), topic.partitionCount()))
+                                .toList());
             });
         }
     }
@@ -186,6 +194,7 @@ public final class TopicManager implements AutoCloseable {
             reconcileSite();
         } else {
             setLeaderExports(null);
+            setUnexportedTopics(List.of());
             recordSizes.discardEndOffsets();
             sizeMargins.clear();
             sizeMarginsMs = Map.of();
@@ -199,6 +208,8 @@ public final class TopicManager implements AutoCloseable {
                 listing.values().stream().mapToLong(ListedTopic::partitionCount).sum();
         cycleIntervalMs = Math.max(
                 MIN_CYCLE_INTERVAL_MS, Math.min(MAX_CYCLE_INTERVAL_MS, partitionCount / LISTED_PARTITIONS_PER_MS));
+        // Each later step can fail or block, while the other sites must not count themselves as complete.
+        setUnexportedTopics(discovery.findUnexportedTopics(listing));
         Map<String, SiteExports> exports = subscriptions.getExports();
         // ACLs come first, so that a topic is neither exported nor copied before its denials.
         AclReconciler.Result aclResult = context.config().get().replication().syncAcls()
@@ -216,7 +227,8 @@ public final class TopicManager implements AutoCloseable {
                 purges.findUnpurgedTopics(
                         context.store().getCatalog().get().exportedTopics().values()),
                 acls.map(listed -> DenialHistory.updateVersions(context.store(), listed))
-                        .orElse(List.of())));
+                        .orElse(List.of()),
+                List.of()));
         discovery.applyListing(listing);
         if (isLeader()) {
             copyReconciler.reconcileCopies(exports, aclResult.lacksAcls());
@@ -248,6 +260,13 @@ public final class TopicManager implements AutoCloseable {
     private void setLeaderExports(@Nullable SiteExports exports) {
         if (!Objects.equals(exports, leaderExports)) {
             leaderExports = exports;
+            eventLoop.execute(this::publishExports);
+        }
+    }
+
+    private void setUnexportedTopics(List<OriginTopic> topics) {
+        if (!topics.equals(unexportedTopics)) {
+            unexportedTopics = topics;
             eventLoop.execute(this::publishExports);
         }
     }

@@ -82,7 +82,8 @@ class ExportProtocolTest {
                 "catalog-id",
                 true,
                 Set.of("topic-1"),
-                List.of(-1L, 2L)));
+                List.of(-1L, 2L),
+                List.of(new OriginTopic("north", "unexported", new Uuid(7, 7), 3, Map.of()))));
         publishAndVerify(exports);
     }
 

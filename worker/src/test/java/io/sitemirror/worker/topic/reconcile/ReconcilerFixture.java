@@ -15,6 +15,7 @@ import io.sitemirror.worker.testing.EmbeddedKafka;
 import io.sitemirror.worker.testing.RestrictiveTopicPolicy;
 import io.sitemirror.worker.testing.TestConfigs;
 import io.sitemirror.worker.testing.TestTopics;
+import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
 import io.sitemirror.worker.topic.admin.InternalTopics;
 import io.sitemirror.worker.topic.admin.TopicAdmin;
@@ -123,6 +124,11 @@ final class ReconcilerFixture implements AutoCloseable {
                 context.groupSubscriptions(),
                 context.nanoClock());
         return new AclReconciler(otherContext, admin).reconcileAcls(exports);
+    }
+
+    List<OriginTopic> findUnexportedTopics() {
+        return discovery.findUnexportedTopics(
+                new TopicLister(eventLoop).listTopics().join());
     }
 
     TopicCatalog getCatalog() {

@@ -292,7 +292,17 @@ class TopicReconciliationIT {
         SiteExports purged = harbor.exports.get("north");
         harbor.exports.put(
                 "north",
-                new SiteExports(purged.topics(), Set.of(), false, false, Map.of(), "", false, Set.of(name), List.of()));
+                new SiteExports(
+                        purged.topics(),
+                        Set.of(),
+                        false,
+                        false,
+                        Map.of(),
+                        "",
+                        false,
+                        Set.of(name),
+                        List.of(),
+                        List.of()));
         waitForConfigs(copy, Map.of("retention.ms", "999999999999999"));
         waitForProblem(copy, "no application purges");
         harbor.deleteRecordsBefore(copy, 1);
@@ -786,7 +796,17 @@ class TopicReconciliationIT {
     private void exportAcls(String catalogId, AclBinding... acls) {
         harbor.exports.put(
                 "north",
-                new SiteExports(Map.of(), Set.of(acls), true, true, Map.of(), catalogId, false, Set.of(), List.of()));
+                new SiteExports(
+                        Map.of(),
+                        Set.of(acls),
+                        true,
+                        true,
+                        Map.of(),
+                        catalogId,
+                        false,
+                        Set.of(),
+                        List.of(),
+                        List.of()));
     }
 
     @Test
@@ -813,7 +833,17 @@ class TopicReconciliationIT {
     private void exportVersionedAcls(List<Long> versions, AclBinding... acls) {
         harbor.exports.put(
                 "north",
-                new SiteExports(Map.of(), Set.of(acls), true, true, Map.of(), "restored", false, Set.of(), versions));
+                new SiteExports(
+                        Map.of(),
+                        Set.of(acls),
+                        true,
+                        true,
+                        Map.of(),
+                        "restored",
+                        false,
+                        Set.of(),
+                        versions,
+                        List.of()));
     }
 
     @Test
@@ -942,7 +972,8 @@ class TopicReconciliationIT {
         topics.put(
                 "after-failure", new OriginTopic("north", "after-failure", getOriginId("after-failure"), 1, Map.of()));
         harbor.exports.put(
-                "north", new SiteExports(topics, Set.of(), false, false, Map.of(), "", true, Set.of(), List.of()));
+                "north",
+                new SiteExports(topics, Set.of(), false, false, Map.of(), "", true, Set.of(), List.of(), List.of()));
         harbor.runCyclesUntil(() -> {});
         assertThat(harbor.getCatalog().remoteTopics()).doesNotContainKey("north.after-failure");
         assertThat(getCopy("north.before-failure").aclsMissing()).isFalse();
@@ -964,6 +995,20 @@ class TopicReconciliationIT {
                 "hidden-topic-not-reported",
                 "problems",
                 () -> assertThat(harbor.findProblems("hidden")).as("problems").isNotEmpty());
+    }
+
+    @Test
+    void topicWhoseConfigsAreUnreadableCountsAsUnexported() {
+        AclBinding readGrant = createAcl(TOPIC, "unreadable-configs", "worker", ALLOW, AclOperation.READ);
+        Uuid topicId = harbor.createTopic("unreadable-configs", 2);
+        storeAcl(readGrant);
+        harbor.runCyclesUntil(
+                () -> assertThat(harbor.getCatalog().excludedTopics()).containsKey("unreadable-configs"));
+        assertThat(harbor.findUnexportedTopics())
+                .containsExactly(new OriginTopic("harbor", "unreadable-configs", topicId, 2, Map.of()));
+
+        getResult(harbor.admin.deleteAcls(List.of(readGrant.toFilter())).all());
+        harbor.runCyclesUntil(() -> assertThat(harbor.findUnexportedTopics()).isEmpty());
     }
 
     @Test
