@@ -1,6 +1,6 @@
 # Deleting a catalog made imported ACLs permanent
 
-**Suspected** from reading the code, and reproduced with real processes.
+**Suspected** from reading the code, and reproduced with real processes, also by an independent test of the operator's tools.
 
 **Symptom.** East's `__sitemirror.catalog` was deleted, and North then revoked a principal's Read on a topic and a group. East kept both grants. It also exported the group's, so Harbor kept it and North got it back.
 

@@ -12,6 +12,6 @@ Without such an entry, the target may lack every retained record, so a topic at 
 **Rejected.** Only the pessimistic rule: every change of the leader in an outage would raise a critical alert for each topic at its limit.
 
 **Test.** `SizeMarginEstimatorTest.newLeaderContinuesTheCountOfAnOutage`, `targetWithoutAKnownDeliveryMayLackEveryRetainedRecord` and `hasNoMarginWithoutTheLogSizes`.
-`followsTrafficThatStartsLateInAnOutage` had expected +Inf for a target that was never connected, and now starts with a connection.
+The reproduction now reads -62 after the restart. `followsTrafficThatStartsLateInAnOutage` had expected +Inf for a target that was never connected, and now starts with a connection.
 
 **Cost.** One catalog record per size-limited topic at each disconnection and reconnection. If a link fails while its origin has no worker, the alert can fire too early.

@@ -12,6 +12,7 @@ A group with an unconverted commit beyond the catalog's partition count is `chec
 
 **Rejected.** Sending the age of the last complete cycle: a slow cycle would raise the lag of all topics although none is missing, and an unreadable topic does not fail the cycle.
 
-**Test.** `MissingCopyStatusTest.partitionsThatTheirOriginFailsToExportLag`, `TopicReconciliationIT.topicWhoseConfigsAreUnreadableCountsAsUnexported`, `FailoverEvidenceTest.waitsForACommitInAPartitionThatTheSourcesCatalogLacks`
+**Test.** `MissingCopyStatusTest.partitionsThatTheirOriginFailsToExportLag`, `TopicReconciliationIT.topicWhoseConfigsAreUnreadableCountsAsUnexported`, `FailoverEvidenceTest.waitsForACommitInAPartitionThatTheSourcesCatalogLacks`.
+In both reproductions, `/ready` is now 503, and `verify` and `failover` exit with 1.
 
 **Cost.** One lookup per topic and cycle, and one field in the exports. Both sites must be upgraded. While a cycle waits for a timeout, the next listing waits too.
