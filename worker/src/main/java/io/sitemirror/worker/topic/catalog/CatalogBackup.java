@@ -4,11 +4,13 @@ import io.sitemirror.worker.kafka.KafkaClients;
 import io.sitemirror.worker.kafka.fetch.BrokerRangeReader;
 import io.sitemirror.worker.kafka.fetch.RangeReader;
 import io.sitemirror.worker.topic.admin.InternalTopics;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Future;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
@@ -20,13 +22,15 @@ import org.jspecify.annotations.Nullable;
  * Not thread-safe.
  */
 final class CatalogBackup<T extends CatalogEntry> {
+    private static final Duration CREATION_TIMEOUT = Duration.ofSeconds(3);
+
     private final Map<String, T> entriesByKey = new HashMap<>();
     private final String topic;
     private final Class<T> type;
     private final KafkaClients clients;
     private final InternalTopics internalTopics;
     private final CatalogLog log;
-    private @Nullable Future<TopicDescription> creation;
+    private @Nullable CompletableFuture<Uuid> creation;
     private @Nullable Uuid loadedTopicId;
 
     CatalogBackup(String topic, Class<T> type, KafkaClients clients, InternalTopics internalTopics) {
@@ -60,20 +64,21 @@ final class CatalogBackup<T extends CatalogEntry> {
         return List.copyOf(entriesByKey.values());
     }
 
-    /** Stores those of {@code entries} that are not loaded, or starts creating the topic for a later call. */
+    /** Stores those of {@code entries} that are not loaded. A slow creation of the topic leaves that to a later call. */
     void updateEntries(Collection<T> entries, Collection<T> deletions) {
+        if (loadedTopicId == null && !entries.isEmpty() && (creation == null || creation.isDone())) {
+            creation = internalTopics.ensureTopic(topic, 1, Map.of()).thenApply(TopicDescription::topicId);
+            loadEntries(creation.copy()
+                    .completeOnTimeout(null, CREATION_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                    .join());
+        }
         List<T> missing = entries.stream()
                 .filter(entry -> !entry.equals(entriesByKey.get(entry.getKey())))
                 .toList();
-        if (missing.isEmpty() && deletions.isEmpty()) {
-            return;
-        }
-        if (loadedTopicId != null) {
+        if (loadedTopicId != null && !(missing.isEmpty() && deletions.isEmpty())) {
             log.appendEntries(missing, deletions);
             deletions.forEach(entry -> entriesByKey.remove(entry.getKey()));
             missing.forEach(entry -> entriesByKey.put(entry.getKey(), entry));
-        } else if (creation == null || creation.isDone()) {
-            creation = internalTopics.ensureTopic(topic, 1, Map.of());
         }
     }
 }

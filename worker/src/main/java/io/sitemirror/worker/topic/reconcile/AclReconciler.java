@@ -113,6 +113,7 @@ final class AclReconciler {
                         revokedAcls.stream()
                                 .filter(entry -> !existingAcls.contains(entry.binding()))
                                 .toList());
+        tryBackupOperation(context.store()::backUpImportedAcls);
         Set<AclBinding> missingAcls = new HashSet<>(expectedAcls.keySet());
         missingAcls.removeAll(existingAcls);
         try {
@@ -126,7 +127,6 @@ final class AclReconciler {
         } catch (ApiException e) {
             reportFailure("Alter", e);
         }
-        tryBackupOperation(context.store()::backUpImportedAcls);
         Predicate<String> lacksDenial = createTopicMatcher(missingAcls.stream().filter(AclReconciler::isDenial));
         // A cluster can allow everyone to read a topic without ACLs.
         Predicate<String> lacksFirstAcl = createTopicMatcher(missingAcls.stream())

@@ -769,11 +769,7 @@ class TopicReconciliationIT {
                 .noneMatch(entry -> entry.binding().equals(localGrant)));
         storeAcl(localGrant);
 
-        List<CatalogEntry> lostEntries =
-                new ArrayList<>(harbor.store.getState().getEntries(CatalogEntry.ImportedAcl.class));
-        lostEntries.addAll(harbor.store.getState().getEntries(CatalogEntry.DenialVersions.class));
-        lostEntries.add(harbor.store.getState().getLocal(CatalogStore.IMPORTED_ACLS_TOPIC));
-        harbor.store.updateEntries(List.of(), lostEntries);
+        deleteAclEntries();
         try (CatalogStore restarted = harbor.startStore("harbor", harbor.config)) {
             assertThat(restarted.getIdentity()).succeedsWithin(TIMEOUT);
             assertThat(harbor.reconcileAcls(restarted).exportedAcls().orElseThrow())
@@ -786,6 +782,36 @@ class TopicReconciliationIT {
 
         exportAcls("backup");
         waitForAcls("User:backup", localGrant);
+    }
+
+    @Test
+    void backsUpAnImportedAclInTheCycleThatCreatesTheBackupTopic() {
+        AclBinding grant = createAcl(GROUP, "first-backup", "first-backup", ALLOW, AclOperation.READ);
+        deleteBackupListing();
+        exportAcls("first-backup", grant);
+        harbor.reconcileAcls();
+
+        deleteAclEntries();
+        harbor.store.restoreImportedAcls();
+
+        assertThat(harbor.store.getState().getEntries(CatalogEntry.ImportedAcl.class))
+                .anyMatch(entry -> entry.binding().equals(grant));
+        exportAcls("first-backup");
+        waitForAcls("User:first-backup");
+    }
+
+    /** Removes what a new catalog lacks for the ACL step. */
+    private void deleteAclEntries() {
+        List<CatalogEntry> entries =
+                new ArrayList<>(harbor.store.getState().getEntries(CatalogEntry.ImportedAcl.class));
+        entries.addAll(harbor.store.getState().getEntries(CatalogEntry.DenialVersions.class));
+        harbor.store.updateEntries(List.of(), entries);
+        deleteBackupListing();
+    }
+
+    private void deleteBackupListing() {
+        CatalogEntry listed = harbor.store.getState().getLocal(CatalogStore.IMPORTED_ACLS_TOPIC);
+        harbor.store.updateEntries(List.of(), listed == null ? List.of() : List.of(listed));
     }
 
     private void waitForListing(String topic) {
