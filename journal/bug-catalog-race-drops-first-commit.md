@@ -10,7 +10,7 @@ the shard recorded the former ID for the commit. After its own update, the shard
 **Fix.** The translator uses only the catalog that it has applied, and updates the shards in the same task. Shards that are ahead of it only wait.
 
 **Test.** `CatalogPublicationTest` delays the publishing thread between the two subscribers, and failed with 100 and 200 ms. It shows that this race has the symptom;
-nothing recorded proves that it caused that one run.
+nothing recorded proves that it caused that one run. The same test later failed for [another race](bug-early-checkpoint-holds-new-group.md).
 
 **Wrong guess.** A first version of the test passed without the fix. Its group still counted as running, so the shard adopted the discarded offset again.
 

@@ -12,7 +12,7 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The thread that publishes a catalog is preempted between its subscribers, while the position thread runs. */
+/** A new group commits in a recreated topic, whose catalog entry reaches the workers late. */
 class CatalogPublicationTest {
     private static final String GROUP = "billing";
     private static final OriginPartition PARTITION = new OriginPartition("north", "orders", 0);
@@ -21,19 +21,11 @@ class CatalogPublicationTest {
     private final CopyingSite north = mesh.getSite("north");
     private final CopyingSite harbor = mesh.getSite("harbor");
 
+    /** The publishing thread is preempted between the subscribers of the catalog, while the position thread runs. */
     @ParameterizedTest
     @ValueSource(ints = {0, 100, 200})
     void exportsAFirstCommitThatPrecedesTheCatalogOfARecreatedTopic(int preemptionMs) {
-        north.addPartition(PARTITION.topic());
-        mesh.advanceSeconds(15);
-        mesh.sites.forEach(site -> site.feedStalled = true);
-
-        north.recreateTopic(PARTITION.topic());
-        NumberedLog origin = north.findLog(PARTITION);
-        origin.appendRecords(100);
-        north.coordinator.setSubscribedTopics(GROUP, List.of(PARTITION.topic()));
-        north.coordinator.commitOffset(GROUP, origin.partition, new OffsetAndMetadata(30, Optional.of(0), ""));
-        north.coordinator.setSubscribedTopics(GROUP, List.of());
+        NumberedLog origin = recreateTopicAndCommit();
         mesh.simulation.advanceTime(Duration.ofMillis(500));
         north.catalogPublicationHook = () -> mesh.simulation.advanceTime(Duration.ofMillis(preemptionMs));
         north.reconcileTopics();
@@ -45,5 +37,35 @@ class CatalogPublicationTest {
                         .flatMap(position -> position.getCheckpoints().stream())
                         .map(Checkpoint::position))
                 .containsExactly(new OriginPosition(origin.log.getTopicId(), 0, 30));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3})
+    void newGroupPassesTheFormerTopicAlthoughItsCheckpointPrecedesTheTargetsCatalog(int catalogDelaySeconds) {
+        recreateTopicAndCommit();
+        harbor.catalogStalled = true;
+        mesh.advanceSeconds(catalogDelaySeconds);
+        harbor.catalogStalled = false;
+        mesh.advanceSeconds(10);
+
+        NumberedLog copy = harbor.findLog(PARTITION);
+        assertThat(copy.toIndex(
+                        harbor.coordinator.fetchOffset(GROUP, copy.partition).offset()))
+                .isPositive()
+                .isEqualTo(copy.getEndIndex());
+    }
+
+    private NumberedLog recreateTopicAndCommit() {
+        north.addPartition(PARTITION.topic());
+        mesh.advanceSeconds(15);
+        mesh.sites.forEach(site -> site.feedStalled = true);
+
+        north.recreateTopic(PARTITION.topic());
+        NumberedLog origin = north.findLog(PARTITION);
+        origin.appendRecords(100);
+        north.coordinator.setSubscribedTopics(GROUP, List.of(PARTITION.topic()));
+        north.coordinator.commitOffset(GROUP, origin.partition, new OffsetAndMetadata(30, Optional.of(0), ""));
+        north.coordinator.setSubscribedTopics(GROUP, List.of());
+        return origin;
     }
 }

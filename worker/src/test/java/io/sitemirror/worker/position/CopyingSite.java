@@ -49,6 +49,9 @@ final class CopyingSite extends AbstractSite {
     /** Whether no records arrive, as in a backlog. Checkpoints still do. */
     boolean feedStalled;
 
+    /** Whether the leader publishes no new catalog. */
+    boolean catalogStalled;
+
     /** Whether producers, consumers and workers are down. */
     boolean dark;
 
@@ -195,7 +198,7 @@ final class CopyingSite extends AbstractSite {
 
     /** Creates the copies of the topics that reachable sites export, and publishes the catalog, as a site's leader does. */
     void reconcileTopics() {
-        if (!hasLiveWorker()) {
+        if (!hasLiveWorker() || catalogStalled) {
             return;
         }
         for (CopyingSite origin : mesh.sites) {

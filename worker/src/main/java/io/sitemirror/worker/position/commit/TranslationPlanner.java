@@ -205,7 +205,9 @@ public final class TranslationPlanner {
             state.setUnclamped(write.position(), write.getUnclamped());
         }
         boolean isSeed = write.checkpoint().version().kind() == CheckpointVersion.Kind.SEED;
-        write.position().setSeedTranslated(isSeed);
+        write.position()
+                .setSeedTranslated(isSeed
+                        || TranslationSelector.isFirstFallback(write.position(), write.checkpoint(), write.local()));
         summary.setUnvalidated(
                 write.position(),
                 write.local().kind() == LocalPosition.Kind.UNVALIDATED

@@ -11,6 +11,7 @@ import io.sitemirror.worker.position.model.CheckpointVersion;
 import io.sitemirror.worker.position.model.Lineage;
 import io.sitemirror.worker.position.model.MergeResult;
 import io.sitemirror.worker.position.model.VersionVector;
+import io.sitemirror.worker.position.state.MirrorScope;
 import io.sitemirror.worker.position.state.PositionState;
 import io.sitemirror.worker.position.state.ShardState;
 import java.util.ArrayList;
@@ -287,6 +288,21 @@ final class TranslationSelector {
         return endOffset;
     }
 
+    /**
+     * Returns whether {@code local} may be the log start that a new group gets while the copy does not know its recreated
+     * origin. Like a seed, that offset does not show that the group reads the former topic.
+     */
+    static boolean isFirstFallback(PositionState position, Checkpoint checkpoint, LocalPosition local) {
+        return local.kind() == LocalPosition.Kind.DIVERGED
+                && checkpoint.version().details().gaps() == null
+                && position.getReachedOffset() == PositionState.NO_OFFSET;
+    }
+
+    private boolean hasUnknownTopicId(PositionState position, Checkpoint checkpoint) {
+        MirrorScope.Topic topic = state.getScope().topics().get(position.partition.topic());
+        return topic != null && !topic.originId().equals(checkpoint.position().topicId());
+    }
+
     /** Translates {@code latest} or, while that is pending, an earlier checkpoint of its version. */
     private @Nullable Write translateCheckpoint(PositionState position, Checkpoint latest, Lineage lineage) {
         Checkpoint pending = position.getEarlierPendingCheckpoint();
@@ -301,7 +317,9 @@ final class TranslationSelector {
             local = findLocalPosition(position, pending);
             pending = local == null ? pending : latest;
         }
-        if (local != null && latest.version().kind() == CheckpointVersion.Kind.SEED) {
+        if (local != null
+                && (latest.version().kind() == CheckpointVersion.Kind.SEED
+                        || (isFirstFallback(position, translated, local) && hasUnknownTopicId(position, translated)))) {
             position.setSeedTranslated(true);
         }
         position.recordLookup(local != null && local.isBeyondCopy(), pending);

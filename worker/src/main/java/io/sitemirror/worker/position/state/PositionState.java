@@ -98,7 +98,7 @@ public final class PositionState {
     /** Whether the local inferred seed is committed only at other sites, because its partition is older than the group. */
     private boolean seedRemoteOnly;
 
-    /** Whether the imported offset, or one that is being written, is the translation of a seed. */
+    /** Whether the imported offset, or one that is being written, is the translation of a seed or of an unknown topic ID. */
     private boolean seedTranslated;
 
     /** The timestamp of the last translation's record, or 0. */
