@@ -28,7 +28,21 @@ One rule now covers both: the committing site adds the point of divergence to it
 
 **Cost.** The group's later commits inherit the gap. A copy that never got the tail takes its records from the lost position on for a longer tail, and holds the group there as `diverged`.
 
+## An election before the first worker
+
+The origin then cannot tell whether the backup had the lost commit's epoch, and marked nothing. It now adopts such a commit only up to the start of that epoch, like one of an older group.
+The lower checkpoint shows the loss to the other sites. Their copies resume before it arrives, so they return to the offset that `OriginReturns` has from the silence.
+
+**Test.** `RestoreInBacklogTest.positionPassesNoNewRecordIfAnElectionPrecedesTheFirstWorker`. It expected the backup's end at a copy; the copy now stays at its clamped offset, below that end, and no `failover` succeeds.
+
+**Rejected on paper.** A point of divergence at the start of the epoch would lower every site after any restore. Record timestamps are set by producers.
+
+**Cost.** After any loss of a group's only commits at an origin, also from an online snapshot, the group is `diverged` there and repeats from the start of the commit's leader epoch, unless that is epoch 0.
+
 ## Open
 
-A third site that is cut off from the restored origin finds no divergence. An origin whose partition changes its leader again before its first worker starts cannot tell which epoch the backup had.
-In both cases no site marks the checkpoint.
+A third site that is cut off from the restored origin finds no divergence, so no site marks its checkpoint. `positionOfACutOffThirdSitePassesNoNewRecord` is expected to fail.
+The target cannot tell this from a cut without a restore: the coordinates are equal, and only the records differ. Refusing both would refuse every move away from a site that is cut off from an origin.
+A fix needs a comparison of records between two copies, which was not built.
+
+The marks also assume that the backup had the epoch before that of the lost commit.

@@ -27,14 +27,15 @@ and 250 new records in one copy, repeated the 250 in the other. `failover` calle
 
 **Symptom.** A commit that arrived before the copy had found the divergence was translated into the tail, and that offset then counted as proof that the group had read so far.
 
-**Fix.** A restore implies a silence. For 30 s after one, `OriginReturns` keeps each group's offset from before the origin's first checkpoint. A divergence in that time whose replacement reuses a leader epoch limits the translation from that offset on.
+**Fix.** A restore implies a silence. For an hour after one, or until the group commits at that site, `OriginReturns` keeps each group's offset from before the origin's first checkpoint. A divergence in that time whose replacement reuses a leader epoch limits the translation from that offset on.
 
 **Test.** `UnclampedPositionTest.commitThatOvertakesTheDivergenceOfARestoredOriginIsTakenBack`.
 
-**Cost.** One map entry per changed position for 30 s.
+**Cost.** One map entry per changed position for that hour. The first version kept it for 30 s, which a stalled sink outlasts.
 
 **Wrong guess.** The first version applied to every divergence. `LostTailIT` showed a repeat after an unclean election that followed a silence.
 It failed once more, probably because the end of a copy whose replacement had no record yet was taken for a reused epoch.
 
-**Open.** The offset is wrong until the divergence is found, and stays so if the shard changes its owner in between.
+**Open.** The offset is wrong until the divergence is found, and stays so if the shard changes its owner in between. Storing the earlier offset was rejected on paper:
+it would have to be durable before each first translation after an outage.
 `ReusedLeaderEpochTest.commitThatOvertakesTheDivergencePassesNoLostRecord` is expected to fail. Holding every position until its copy is validated was rejected on paper: it would delay all of them after each outage.

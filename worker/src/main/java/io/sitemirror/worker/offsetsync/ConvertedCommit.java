@@ -88,7 +88,7 @@ public record ConvertedCommit(
     }
 
     /** Returns the position at which the consumer left the lost tail that has the point of divergence of {@code tail}, or null. */
-    public @Nullable OriginPosition findTailReadEnd(OriginGap tail) {
+    private @Nullable OriginPosition findTailReadEnd(OriginGap tail) {
         return streamGaps()
                 .filter(gap -> gap.isDivergence()
                         && tail.isDivergence()
@@ -105,7 +105,9 @@ public record ConvertedCommit(
         OriginPosition start = loss.start();
         OriginPosition end = loss.end();
         for (ConvertedCommit commit : commits) {
-            OriginGap unread = commit.limitToLostTail(tail).findUnreadRange(end);
+            OriginGap unread = commit.precedesEpochOf(loss)
+                    ? new OriginGap(start, end)
+                    : commit.limitToLostTail(tail).findUnreadRange(end);
             if (unread == null) {
                 return null;
             }
@@ -119,7 +121,7 @@ public record ConvertedCommit(
 
     /** Returns whether {@code gap} is a retention loss, all of whose records the consumer has read. */
     public boolean hasReadLoss(OriginGap gap) {
-        if (!gap.isRetentionLoss()) {
+        if (!gap.isRetentionLoss() || precedesEpochOf(gap)) {
             return false;
         }
         OriginGap unread = findUnreadRange(gap.end());
@@ -219,6 +221,14 @@ public record ConvertedCommit(
             }
         }
         return result;
+    }
+
+    /** Such a consumer has read no record of {@code loss}, even if it has reached a higher offset in a lost tail. */
+    private boolean precedesEpochOf(OriginGap loss) {
+        OriginPosition readEnd = findReadEnd(loss.start().topicId());
+        return readEnd != null
+                && readEnd.leaderEpoch() >= 0
+                && readEnd.leaderEpoch() < loss.start().leaderEpoch();
     }
 
     private Stream<OriginGap> streamGaps() {

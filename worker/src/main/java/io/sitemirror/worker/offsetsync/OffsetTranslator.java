@@ -142,6 +142,16 @@ public interface OffsetTranslator {
         return toLocal(partition, position, gaps);
     }
 
+    /** Like the method without {@code readEndOffset}, but ignores the {@code gaps} of a copy below that local offset. */
+    default @Nullable LocalPosition toLocal(
+            TopicPartition partition,
+            OriginPosition position,
+            @Nullable List<OriginGap> gaps,
+            long groupOffset,
+            long readEndOffset) {
+        return toLocal(partition, position, gaps, groupOffset);
+    }
+
     /**
      * Returns whether conversions reflect every recreation of the partition's topic before {@code nanoTime} on the
      * scheduler's clock. If not, the change listener is called once they may. A commit does not name its topic's ID, so

@@ -397,11 +397,22 @@ final class GroupInspector {
                                         .lineage()
                                         .rewinds()
                                         .equals(selected.version().lineage().rewinds())
-                                && other.position()
-                                        .topicId()
-                                        .equals(selected.position().topicId())
-                                && other.position().offset()
-                                        > selected.position().offset());
+                                && isFurther(other, selected));
+    }
+
+    /** Offsets do not order the topics of different incarnations, or a lost tail and its replacement, but runs do. */
+    private static boolean isFurther(Checkpoint checkpoint, Checkpoint other) {
+        OriginPosition position = checkpoint.position();
+        OriginPosition readEnd = other.toConvertedCommit().findReadEnd(position.topicId());
+        boolean isLaterRun = checkpoint.version().continuesRun(other.version());
+        if (readEnd == null) {
+            return isLaterRun;
+        }
+        return position.offset() > readEnd.offset()
+                || (isLaterRun
+                        && position.offset() < readEnd.offset()
+                        && readEnd.leaderEpoch() >= 0
+                        && position.leaderEpoch() > readEnd.leaderEpoch());
     }
 
     /** An inexact commit is only a lower bound, so a later run may have passed {@code selected}. */

@@ -52,6 +52,31 @@ class OriginCommitGapTest extends SyncScenario {
                 .isEqualTo(new LocalPosition(14, Kind.EXACT));
     }
 
+    /** The copy has the origin offsets 100 to 109, another topic, and the records from 104 on that replace the former after a restore. */
+    @ParameterizedTest
+    @CsvSource({"false, 25, EXACT", "true, 7, BEFORE_GAP"})
+    void commitAfterARestoreThatUndoesARecreationPassesOnlyTheReadPartOfTheLostTail(
+            boolean hasLoss, long expectedOffset, Kind kind) {
+        copyNewIncarnation(Uuid.ONE_UUID);
+        ConvertedCommit atCopy = convertCommitAfter(COPY, 21, 0);
+        if (hasLoss) {
+            atCopy = atCopy.prependGap(new OriginGap(createPosition(106), createPosition(108)));
+        }
+        produceRecords(104);
+        origin.electLeader();
+        produceRecords(10);
+        recorder.recordStart(createPosition(110));
+        recorder.recordStart(createPosition(104));
+        for (int offset = 104; offset < 114; offset++) {
+            site.copyRecord(recorder, new OriginHeader(origin.getTopicId(), 1, offset));
+        }
+
+        ConvertedCommit first = convertCommitAfter(ORIGIN, 106, 1, atCopy);
+        ConvertedCommit second = convertCommitAfter(ORIGIN, 108, 1, first);
+
+        assertThat(translateCommit(COPY, second)).isEqualTo(new LocalPosition(expectedOffset, kind));
+    }
+
     @Test
     void groupThatStartedInTheNewTopicHasNoGap() {
         copyNewIncarnation(recreateOrigin());

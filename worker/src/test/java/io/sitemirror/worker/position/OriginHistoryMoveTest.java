@@ -3,9 +3,11 @@ package io.sitemirror.worker.position;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginPartition;
+import io.sitemirror.testing.KnownBug;
 import io.sitemirror.worker.kafka.group.GroupRecord;
 import io.sitemirror.worker.position.session.ShardId;
 import io.sitemirror.worker.testing.SimulatedLog;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -91,6 +93,94 @@ class OriginHistoryMoveTest {
 
         runConsumer(harbor, endIndex);
         assertThat(fetchIndex(east)).isEqualTo(BACKUP_END_INDEX);
+    }
+
+    /** The deleted records of the replacement have lower origin offsets than the position in the lost tail. */
+    @ParameterizedTest
+    @CsvSource({"harbor, harbor", "harbor, north", "east, harbor", "north, harbor"})
+    void otherSitesKeepTheDeletedReplacementOfATailThatTheGroupHasRead(String tailSite, String raisedSite) {
+        int tailEndIndex = produceRecords(40);
+        Runnable restore = commitAndBackUpNorth();
+        runConsumer(mesh.getSite(tailSite), tailEndIndex);
+        restore.run();
+        int endIndex = produceRecords(15);
+        CopyingSite raised = mesh.getSite(raisedSite);
+        deleteRecordsBefore(raised, tailEndIndex + 5);
+
+        for (int index : List.of(endIndex - 5, endIndex - 1)) {
+            runConsumer(raised, index);
+            assertThat(mesh.sites)
+                    .filteredOn(site -> !site.equals(raised))
+                    .map(this::fetchIndex)
+                    .containsOnly(tailEndIndex);
+        }
+
+        runConsumer(east, endIndex);
+        assertThat(mesh.sites).map(this::fetchIndex).containsOnly(endIndex);
+    }
+
+    @Test
+    void otherSitesKeepTheDeletedReplacementOfATailThatTheGroupHasReadAtTheOrigin() {
+        restoreAfterReadingTail();
+        int endIndex = produceRecords(15);
+        deleteRecordsBefore(north, endIndex - 10);
+
+        runConsumer(north, endIndex);
+
+        KnownBug.expectFailure(
+                "raised-start-in-replacement",
+                "but was: " + endIndex,
+                () -> assertThat(fetchIndex(east)).isEqualTo(endIndex - 15));
+    }
+
+    @Test
+    void formerSiteThatAGapKeepsBehindALaterRunIsNotReady() {
+        int tailEndIndex = produceRecords(40);
+        Runnable restore = commitAndBackUpNorth();
+        runConsumer(harbor, tailEndIndex);
+        restore.run();
+        int endIndex = produceRecords(15);
+        deleteRecordsBefore(north, tailEndIndex + 5);
+        runConsumer(north, endIndex);
+        assertThat(fetchIndex(harbor)).isEqualTo(tailEndIndex);
+
+        assertThat(new SimulatedCommands(mesh).runFailover(harbor, GROUP, Duration.ofSeconds(15)))
+                .isFalse();
+
+        runConsumer(harbor, endIndex);
+        assertThat(mesh.sites)
+                .allMatch(site -> new SimulatedCommands(mesh).runFailover(site, GROUP, Duration.ofSeconds(15)));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"east, 45, 95", "east, 40, 95", "north, 40, 95", "east, 30, 30"})
+    void onlyCopyOfALostTailFollowsAGroupOnceThatHasReadIt(String tailSite, int readEndIndex, int expectedIndex) {
+        produceRecords(BACKUP_END_INDEX);
+        Runnable restore = commitAndBackUpNorth();
+        NumberedLog origin = north.findLog(PARTITION);
+        harbor.feedStalled = true;
+        mesh.advanceSeconds(3);
+        origin.appendRecords(20);
+        mesh.advanceSeconds(10);
+        assertThat(List.of(north, east))
+                .map(site -> site.findLog(PARTITION).getEndIndex())
+                .containsOnly(40);
+        runConsumer(mesh.getSite(tailSite), Math.min(readEndIndex, 40));
+        restore.run();
+        harbor.feedStalled = false;
+        origin.appendRecords(55);
+        mesh.advanceSeconds(30);
+        assertThat(east.findLog(PARTITION).getEndIndex()).isEqualTo(95);
+        if (readEndIndex > 40) {
+            runConsumer(east, readEndIndex);
+        }
+
+        NumberedLog copy = harbor.findLog(PARTITION);
+        harbor.coordinator.commitOffset(
+                GROUP, copy.partition, new OffsetAndMetadata(copy.log.getEndOffset(), Optional.of(0), ""));
+        mesh.advanceSeconds(30);
+
+        assertThat(fetchIndex(east)).isEqualTo(expectedIndex);
     }
 
     @Test

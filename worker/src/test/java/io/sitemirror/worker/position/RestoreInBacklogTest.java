@@ -7,6 +7,7 @@ import io.sitemirror.testing.KnownBug;
 import io.sitemirror.worker.kafka.group.GroupRecord;
 import io.sitemirror.worker.position.session.ShardId;
 import io.sitemirror.worker.testing.SimulatedLog;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -85,17 +86,44 @@ class RestoreInBacklogTest {
         north.addPartition(PARTITION.topic());
         Runnable restore = backUpNorth();
         commitLogEnd();
+        int clampedIndex = fetchIndex(mesh.getSite("harbor"));
+        assertThat(clampedIndex).isBetween(1, backupEndIndex);
 
         restore.run();
         mesh.advanceSeconds(60);
         north.findLog(PARTITION).log.electLeader();
         resumeCopying(0);
 
-        int index = fetchIndex(mesh.getSite("harbor"));
+        assertThat(mesh.sites).map(this::fetchIndex).containsExactly(backupEndIndex, clampedIndex, clampedIndex);
+        assertThat(mesh.sites)
+                .noneMatch(site -> new SimulatedCommands(mesh).runFailover(site, GROUP, Duration.ofSeconds(15)));
+    }
+
+    @Test
+    void positionOfACutOffThirdSitePassesNoNewRecord() {
+        CopyingSite east = mesh.getSite("east");
+        north.addPartition(PARTITION.topic());
+        Runnable restore = backUpNorth();
+        east.feedStalled = false;
+        mesh.advanceSeconds(20);
+        NumberedLog copy = east.findLog(PARTITION);
+        int index = copy.getEndIndex();
+        east.coordinator.commitOffset(
+                GROUP, copy.partition, new OffsetAndMetadata(copy.toOffset(index), Optional.of(0), ""));
+        east.feedStalled = true;
+        mesh.advanceSeconds(12);
+
+        restore.run();
+        north.restoreWorkers();
+        mesh.getSite("harbor").feedStalled = false;
+        mesh.advanceSeconds(60);
+
         KnownBug.expectFailure(
                 "clamped-position-skips-restored-origin",
                 "record index",
-                () -> assertThat(index).as("record index").isEqualTo(backupEndIndex));
+                () -> assertThat(fetchIndex(mesh.getSite("harbor")))
+                        .as("record index")
+                        .isEqualTo(backupEndIndex));
     }
 
     /** Returns the task that restores the backup. */

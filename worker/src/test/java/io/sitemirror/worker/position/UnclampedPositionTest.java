@@ -184,7 +184,7 @@ class UnclampedPositionTest extends PositionScenario {
 
     /** Harbor finds a lost tail from offset 100 on after North's commit, which was made after a restore if North was silent. */
     @ParameterizedTest
-    @CsvSource({"true, 2, 0, 100", "true, 2, 1, 120", "true, 60, 0, 120", "false, 2, 0, 120"})
+    @CsvSource({"true, 2, 0, 100", "true, 2, 1, 120", "true, 60, 0, 100", "false, 2, 0, 120"})
     void commitThatOvertakesTheDivergenceOfARestoredOriginIsTakenBack(
             boolean silent, int delaySeconds, int replacementEpoch, long expectedPosition) {
         if (silent) {

@@ -38,11 +38,16 @@ public final class GapSearch {
      * Returns that record's offset, {@code translation} if there is none, or null while headers are being read.
      *
      * @param gaps the gaps of the committing site's copy before {@code position}
+     * @param readEndOffset the group has read the records below this offset
      */
     public static @Nullable LocalPosition limitTranslation(
-            CopySearch search, LocalPosition translation, OriginPosition position, List<OriginGap> gaps) {
-        GapSearch gapSearch =
-                new GapSearch(search, 0, OriginGap.findDivergence(position, gaps) == null ? position : null);
+            CopySearch search,
+            LocalPosition translation,
+            OriginPosition position,
+            List<OriginGap> gaps,
+            long readEndOffset) {
+        GapSearch gapSearch = new GapSearch(
+                search, readEndOffset, OriginGap.findDivergence(position, gaps) == null ? position : null);
         int segmentCount = gapSearch.countSegmentsToSearch(position);
         if (gaps.isEmpty() && segmentCount == 0) {
             return translation;

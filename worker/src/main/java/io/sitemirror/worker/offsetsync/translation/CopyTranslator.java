@@ -376,7 +376,8 @@ final class CopyTranslator extends PartitionTranslator implements TailProbe.List
 
     @Override
     @Nullable
-    LocalPosition findLocalPosition(OriginPosition position, @Nullable List<OriginGap> gaps, long groupOffset) {
+    LocalPosition findLocalPosition(
+            OriginPosition position, @Nullable List<OriginGap> gaps, long groupOffset, long readEndOffset) {
         CopySearch validatedSearch = getSearch();
         if (validatedSearch == null) {
             // A copy that has never had a record needs no map. Without an offset, a consumer could start after its
@@ -410,14 +411,14 @@ final class CopyTranslator extends PartitionTranslator implements TailProbe.List
         OffsetMap map = currentSearch.map();
         boolean passesEvictedGap = passesEvictedGap(currentSearch, gaps, groupOffset);
         if (passesEvictedGap || isInEvictedSegment(map, position, result)) {
-            long readEndOffset = prefix == null ? evictedSegments.findReadEndOffset(map, position, gaps) : 0;
-            if (readEndOffset == LocalLog.PENDING) {
+            long unreadOffset = prefix == null ? evictedSegments.findReadEndOffset(map, position, gaps) : 0;
+            if (unreadOffset == LocalLog.PENDING) {
                 return null;
             }
             return isInEvictedSegment(map, position, result)
-                    ? log.createPosition(readEndOffset, LocalPosition.Kind.DIVERGED)
+                    ? log.createPosition(unreadOffset, LocalPosition.Kind.DIVERGED)
                     : log.createPosition(
-                            Math.min(result.offset(), Math.max(readEndOffset, groupOffset)),
+                            Math.min(result.offset(), Math.max(unreadOffset, groupOffset)),
                             LocalPosition.Kind.BEFORE_GAP);
         }
         if (groupOffset != -1 && OriginGap.findDivergence(position, gaps) == null) {
@@ -432,7 +433,7 @@ final class CopyTranslator extends PartitionTranslator implements TailProbe.List
         }
         return gaps == null
                 ? GapSearch.limitOriginTranslation(currentSearch, result, position, groupOffset)
-                : GapSearch.limitTranslation(currentSearch, result, position, gaps);
+                : GapSearch.limitTranslation(currentSearch, result, position, gaps, readEndOffset);
     }
 
     /**

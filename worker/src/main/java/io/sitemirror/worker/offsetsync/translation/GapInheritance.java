@@ -25,7 +25,7 @@ final class GapInheritance {
     /** By end, the furthest gap within one incarnation. */
     private final Map<OriginPosition, OriginGap> internalGaps = new LinkedHashMap<>();
 
-    /** By topic ID, the gap from the furthest position in a former incarnation. */
+    /** By topic ID, the gap from the furthest position in a former incarnation, or in one that a restore has brought back. */
     private final Map<Uuid, OriginGap> incarnationGaps = new LinkedHashMap<>();
 
     private final Uuid topicId;
@@ -98,12 +98,23 @@ final class GapInheritance {
     private void addGap(ConvertedCommit commit, OriginGap gap) {
         if (!gap.start().topicId().equals(gap.end().topicId())) {
             addReadEnd(gap.start());
+            if (gap.start().topicId().equals(topicId)) {
+                incarnationGaps.merge(topicId, endAtFirstLoss(commit, gap), BinaryOperator.maxBy(START_ORDER));
+            }
             addLoss(new OriginGap(getTopicStart(gap.end().topicId()), gap.end()));
         } else if (gap.isRetentionLoss()) {
             addLoss(gap);
         } else {
             internalGaps.merge(gap.end(), endAtUnreadLoss(commit, gap), BinaryOperator.maxBy(START_ORDER));
         }
+    }
+
+    /** A restore has brought back the topic that {@code gap} leaves, possibly without the last records that the group had read. */
+    private static OriginGap endAtFirstLoss(ConvertedCommit commit, OriginGap gap) {
+        OriginGap unread = new ConvertedCommit(gap.start(), true, commit.gaps()).findUnreadRange(gap.start());
+        return new OriginGap(
+                unread == null ? gap.start() : unread.start(),
+                getTopicStart(gap.end().topicId()));
     }
 
     /** Returns {@code tail} up to its first record that the group has read at no site. The origin has other records there. */

@@ -74,7 +74,8 @@ final class OriginTranslator extends PartitionTranslator {
 
     @Override
     @Nullable
-    LocalPosition findLocalPosition(OriginPosition position, @Nullable List<OriginGap> gaps, long groupOffset) {
+    LocalPosition findLocalPosition(
+            OriginPosition position, @Nullable List<OriginGap> gaps, long groupOffset, long readEndOffset) {
         LocalPosition result = translatePosition(position);
         if (result == null || gaps == null) {
             return result;
@@ -132,7 +133,7 @@ final class OriginTranslator extends PartitionTranslator {
             return null;
         }
         if (commit.position().leaderEpoch() < log.getLeaderEpoch()) {
-            return commit;
+            return limitToPreviousEpoch(commit);
         }
         long startOffset = findCurrentEpochStart();
         OriginPosition divergence = new OriginPosition(getPartition().topicId(), log.getLeaderEpoch() - 1, startOffset);
@@ -143,6 +144,23 @@ final class OriginTranslator extends PartitionTranslator {
         return new ConvertedCommit(
                         commit.position(), commit.exact(), Objects.requireNonNullElse(commit.gaps(), List.of()))
                 .markLostTail(List.of(tail));
+    }
+
+    /**
+     * A past epoch may have been reused too, if another election followed the restart. The result translates to the start of
+     * that epoch here. Its lower offset shows the loss to the other sites, which keep {@code commit}.
+     */
+    private static ConvertedCommit limitToPreviousEpoch(ConvertedCommit commit) {
+        OriginPosition position = commit.position();
+        if (position.leaderEpoch() <= 0
+                || position.offset() == 0
+                || OriginGap.findDivergence(position, commit.gaps()) != null) {
+            return commit;
+        }
+        return new ConvertedCommit(
+                new OriginPosition(position.topicId(), position.leaderEpoch() - 1, position.offset() - 1),
+                commit.exact(),
+                commit.gaps());
     }
 
     private long findCurrentEpochStart() {

@@ -45,7 +45,7 @@ abstract sealed class PartitionTranslator implements LocalLog.Listener permits O
     abstract @Nullable ConvertedCommit convertOffset(long offset, int leaderEpoch);
 
     abstract @Nullable LocalPosition findLocalPosition(
-            OriginPosition position, @Nullable List<OriginGap> gaps, long groupOffset);
+            OriginPosition position, @Nullable List<OriginGap> gaps, long groupOffset, long readEndOffset);
 
     /** Adds the gaps that depend on the group's position and on its {@code previous} checkpoints. */
     abstract ConvertedCommit addGroupGaps(ConvertedCommit commit, Supplier<List<ConvertedCommit>> previous);
@@ -138,9 +138,10 @@ abstract sealed class PartitionTranslator implements LocalLog.Listener permits O
                                 && position.topicId().equals(getPartition().topicId()));
     }
 
-    final @Nullable LocalPosition toLocal(OriginPosition position, @Nullable List<OriginGap> gaps, long groupOffset) {
+    final @Nullable LocalPosition toLocal(
+            OriginPosition position, @Nullable List<OriginGap> gaps, long groupOffset, long readEndOffset) {
         prepareQuery();
-        LocalPosition result = log.isLoaded() ? findLocalPosition(position, gaps, groupOffset) : null;
+        LocalPosition result = log.isLoaded() ? findLocalPosition(position, gaps, groupOffset, readEndOffset) : null;
         resultPending |= result == null || result.isBeyondCopy();
         return result;
     }

@@ -174,8 +174,19 @@ public final class SiteTranslator implements OffsetTranslator {
     @Override
     public @Nullable LocalPosition toLocal(
             TopicPartition partition, OriginPosition position, @Nullable List<OriginGap> gaps, long groupOffset) {
+        return toLocal(partition, position, gaps, groupOffset, 0);
+    }
+
+    @Override
+    public @Nullable LocalPosition toLocal(
+            TopicPartition partition,
+            OriginPosition position,
+            @Nullable List<OriginGap> gaps,
+            long groupOffset,
+            long readEndOffset) {
         PartitionTranslator translator = getTranslator(partition);
-        LocalPosition result = translator == null ? null : translator.toLocal(position, gaps, groupOffset);
+        LocalPosition result =
+                translator == null ? null : translator.toLocal(position, gaps, groupOffset, readEndOffset);
         if (result != null
                 && result.kind() == LocalPosition.Kind.UNVALIDATED
                 && translator instanceof CopyTranslator copy) {

@@ -113,18 +113,44 @@ final class TranslationSelector {
 
     @Nullable
     LocalPosition findLocalPosition(PositionState position, Checkpoint checkpoint) {
+        LocalPosition local = findLocalPosition(position, checkpoint, 0);
+        if (local == null
+                || local.kind() != LocalPosition.Kind.BEFORE_GAP
+                || checkpoint.version().details().gaps() == null
+                || state.getScope().isOrigin(position.partition)) {
+            return local;
+        }
+        MergeResult merge = position.mergeVersions();
+        // The committing site may never have had the records that the group has read at another.
+        long readEndOffset = local.offset();
+        for (Checkpoint other : listOtherCommits(position, checkpoint)) {
+            LocalPosition readEnd = takesFurthest(merge) && merge.includesSite(other.getSite())
+                    ? findLocalPosition(position, other, 0)
+                    : local;
+            if (readEnd == null) {
+                return null;
+            }
+            readEndOffset = Math.max(readEndOffset, readEnd.offset());
+        }
+        return readEndOffset == local.offset() ? local : findLocalPosition(position, checkpoint, readEndOffset);
+    }
+
+    private @Nullable LocalPosition findLocalPosition(
+            PositionState position, Checkpoint checkpoint, long readEndOffset) {
         LocalPosition local = offsets.toLocal(
                 position.partition,
                 checkpoint.position(),
                 findUnreadGaps(position, checkpoint),
-                getGroupOffset(position, checkpoint, position.getReachedOffset()));
+                getGroupOffset(position, checkpoint, position.getReachedOffset()),
+                readEndOffset);
         local = local == null ? null : limitAfterReturn(position, checkpoint, local);
-        long reachedOffset = position.getReachedOffset();
         if (local == null
-                || reachedOffset < 0
                 || !position.isOriginCommitLost()
-                || !state.recovery.isOriginCheckpoint(position, checkpoint)
-                || (local.offset() <= reachedOffset && !local.isBeyondCopy())) {
+                || !state.recovery.isOriginCheckpoint(position, checkpoint)) {
+            return local;
+        }
+        long reachedOffset = state.recovery.originReturns.getOffsetBeforeLoss(position, checkpoint.getSite());
+        if (reachedOffset < 0 || (local.offset() <= reachedOffset && !local.isBeyondCopy())) {
             return local;
         }
         // A restored origin writes other records at the lost offsets, possibly in the same leader epoch.
@@ -135,6 +161,7 @@ final class TranslationSelector {
     /** Takes back the advance into a lost tail that a checkpoint caused before the copy had found the divergence. */
     private @Nullable LocalPosition limitAfterReturn(
             PositionState position, Checkpoint checkpoint, LocalPosition local) {
+        state.recovery.originReturns.recordOffset(position, checkpoint.getSite());
         long earlierOffset = state.recovery.originReturns.getReachedOffset(position, checkpoint.getSite());
         if (earlierOffset == position.getReachedOffset() || !state.recovery.isOriginCheckpoint(position, checkpoint)) {
             return local;
@@ -194,40 +221,39 @@ final class TranslationSelector {
         if (gaps == null || gaps.isEmpty() || position.mergeVersions().isIndependent()) {
             return gaps;
         }
-        Map<String, ConvertedCommit> others = new LinkedHashMap<>();
-        position.getCheckpoints().stream()
-                .filter(other -> !other.getSite().equals(checkpoint.getSite())
-                        && other.version().kind() == CheckpointVersion.Kind.COMMIT
-                        && other.version()
-                                .lineage()
-                                .rewinds()
-                                .equals(checkpoint.version().lineage().rewinds()))
+        List<ConvertedCommit> others = listOtherCommits(position, checkpoint).stream()
                 .filter(other -> isInLocalHistory(position, other))
-                .forEach(other -> others.put(other.getSite(), other.toConvertedCommit()));
+                .map(Checkpoint::toConvertedCommit)
+                .toList();
         // The origin has only the replacement of a lost tail.
         boolean mayHoldLostTail = !state.getScope().isOrigin(position.partition);
         ConvertedCommit commit = checkpoint.toConvertedCommit();
         return gaps.stream()
-                .filter(gap -> others.values().stream()
+                .filter(gap -> others.stream()
                         .map(other -> other.limitToLostTail(mayHoldLostTail ? commit.findLostTail(gap) : null))
                         .noneMatch(other -> other.hasReadLoss(gap)))
                 .map(gap -> gap.start().equals(checkpoint.position()) ? gap : shortenGap(gap, others))
                 .toList();
     }
 
-    private OriginGap shortenGap(OriginGap gap, Map<String, ConvertedCommit> commitsBySite) {
+    /** Returns the commits of the other sites that have the same rewinds as {@code checkpoint}. */
+    private static List<Checkpoint> listOtherCommits(PositionState position, Checkpoint checkpoint) {
+        return position.getCheckpoints().stream()
+                .filter(other -> !other.getSite().equals(checkpoint.getSite())
+                        && other.version().kind() == CheckpointVersion.Kind.COMMIT
+                        && other.version()
+                                .lineage()
+                                .rewinds()
+                                .equals(checkpoint.version().lineage().rewinds()))
+                .toList();
+    }
+
+    private static OriginGap shortenGap(OriginGap gap, List<ConvertedCommit> others) {
         OriginGap result = gap;
-        for (ConvertedCommit other : commitsBySite.values()) {
+        for (ConvertedCommit other : others) {
             result = other.shortenGap(result);
         }
-        // This site does not hold the records that its own commit has passed unread.
-        ConvertedCommit own = commitsBySite.get(state.getScope().site());
-        OriginPosition readEnd = own == null ? null : own.findTailReadEnd(result);
-        return readEnd != null
-                        && readEnd.offset() > result.start().offset()
-                        && readEnd.leaderEpoch() >= result.start().leaderEpoch()
-                ? new OriginGap(readEnd, result.end())
-                : result;
+        return result;
     }
 
     /** A position in a lost tail has not read the records that replaced it, whatever its offset. */

@@ -122,7 +122,7 @@ public final class CheckpointInbox {
     }
 
     /**
-     * Adds the point of divergence to a returned commit of which this origin has no trace. Its backup has no older checkpoint
+     * Marks or lowers a returned commit of which this origin has no trace. Its backup has no older checkpoint
      * that would show the loss to the other sites. Returns null during a lookup.
      */
     private @Nullable Checkpoint markReusedEpoch(PositionState position, Checkpoint checkpoint) {
@@ -142,14 +142,17 @@ public final class CheckpointInbox {
         }
         return marked.equals(checkpoint.toConvertedCommit())
                 ? checkpoint
-                : checkpoint.withVersion(version.withDetails(version.details().withConversion(marked)));
+                : new Checkpoint(
+                        version.withDetails(version.details().withConversion(marked)),
+                        marked.position(),
+                        checkpoint.metadata());
     }
 
     private void mergeCheckpoint(PositionState position, Checkpoint checkpoint) {
         Checkpoint unplanned = state.positionsToTranslate.contains(position) && isAdvance(position, checkpoint)
                 ? position.findCheckpoint(checkpoint.getSite())
                 : null;
-        state.recovery.originReturns.recordCheckpoint(position, checkpoint.getSite());
+        state.recovery.originReturns.recordOffset(position, checkpoint.getSite());
         state.mergeCheckpoint(position, checkpoint);
         OriginPosition divergence = OriginGap.findDivergence(
                 checkpoint.position(), checkpoint.version().details().gaps());

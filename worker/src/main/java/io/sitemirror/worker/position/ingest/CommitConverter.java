@@ -154,6 +154,7 @@ public final class CommitConverter {
             }
         }
         state.applyConversion(position, commit, converted);
+        state.recovery.originReturns.discardOffset(position);
         position.watchLogStart(offsets, clock);
         if (!converted.exact()
                 && !commit.version().details().foreign()

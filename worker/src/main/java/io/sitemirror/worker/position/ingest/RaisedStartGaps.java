@@ -77,7 +77,7 @@ public record RaisedStartGaps(OffsetTranslator offsets, TopicPartition partition
 
     /**
      * Returns the positions from which the consumer of {@code commit} may have started, if it does not continue {@code own}.
-     * One in a former incarnation is followed by the start of each later one.
+     * One in a former incarnation is followed by the start of each later one, and one in a lost tail by that of its replacement.
      */
     public List<OriginPosition> findStarts(ConvertedCommit commit, @Nullable Checkpoint own) {
         List<OriginPosition> starts = new ArrayList<>();
@@ -92,6 +92,14 @@ public record RaisedStartGaps(OffsetTranslator offsets, TopicPartition partition
             if (!formerId.equals(gap.end().topicId())
                     && starts.stream().anyMatch(start -> start.topicId().equals(formerId))) {
                 starts.add(gap.end());
+            } else if (gap.isLostTail()
+                    && commit.position().leaderEpoch() > gap.start().leaderEpoch()
+                    && starts.stream()
+                            .anyMatch(start -> start.topicId().equals(formerId)
+                                    && start.leaderEpoch() <= gap.start().leaderEpoch())) {
+                // The later epoch tells the start of the replacement from that of the tail.
+                starts.add(new OriginPosition(
+                        formerId, gap.start().leaderEpoch() + 1, gap.end().offset()));
             }
         }
         starts.removeIf(start -> Objects.requireNonNullElse(commit.findReadEnd(start.topicId()), start)

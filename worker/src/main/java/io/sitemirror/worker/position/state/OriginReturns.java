@@ -7,15 +7,19 @@ import java.util.Map;
 
 /**
  * The offsets that groups had in copies when the origin returned from a silence. If it was restored, its new commits can arrive
- * before a copy has found the divergence, and are then translated into the lost tail.
+ * before a copy has found the divergence, and its new records before the loss of its former commits is known.
  */
 public final class OriginReturns {
-    /** The origin validates the end of each copy when its stream resumes, directly after the return. */
-    private static final long RETENTION_MS = 30_000;
+    /** Bounds the memory. A copy finds a divergence only when its stream resumes, which its own site's faults can delay. */
+    private static final long RETENTION_MS = 3_600_000;
+
+    /** An origin shows which commits it has lost directly after its return. A later loss has another cause. */
+    private static final long MAX_LOSS_DELAY_MS = 30_000;
 
     private static final class Origin {
         final Object2LongMap<PositionState> groupOffsets = new Object2LongOpenHashMap<>();
         boolean silent;
+        boolean recent;
         long silentTimeMs;
     }
 
@@ -36,14 +40,27 @@ public final class OriginReturns {
         } else if (Math.abs(nowMs - origin.silentTimeMs) > RETENTION_MS) {
             origins.remove(site);
         }
+        origin.recent = Math.abs(nowMs - origin.silentTimeMs) <= MAX_LOSS_DELAY_MS;
     }
 
-    /** Records that a checkpoint of {@code site} is about to be merged. */
-    public void recordCheckpoint(PositionState position, String site) {
+    /** Records that a checkpoint of {@code site} is about to be merged or translated. */
+    public void recordOffset(PositionState position, String site) {
         Origin origin = origins.isEmpty() ? null : origins.get(site);
         if (origin != null) {
             origin.groupOffsets.putIfAbsent(position, position.getReachedOffset());
         }
+    }
+
+    /** Discards the earlier offset, because the group has committed here. */
+    public void discardOffset(PositionState position) {
+        origins.values().forEach(origin -> origin.groupOffsets.removeLong(position));
+    }
+
+    /** Returns the offset that the group had reached when {@code site} lost a commit. */
+    public long getOffsetBeforeLoss(PositionState position, String site) {
+        Origin origin = origins.get(site);
+        long offset = origin != null && origin.recent ? getReachedOffset(position, site) : PositionState.NO_OFFSET;
+        return offset == PositionState.NO_OFFSET ? position.getReachedOffset() : offset;
     }
 
     /** Returns the offset that the group had reached before the recent return of {@code site}, or else its current one. */

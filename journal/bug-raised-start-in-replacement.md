@@ -1,0 +1,19 @@
+# A start after deleted records of a replacement made the other sites skip them
+
+**Found by** a search for the mistake behind [another skip](bug-restore-drops-gap-of-raised-start.md), in the simulation. Partly open.
+
+**Symptom.** A group reads to offset 40, and the origin is restored to 20. A site deletes the new records 20 to 24, and the group starts there. The other sites passed those records.
+
+**Cause.** A gap from offset 40 to 25 is empty, and the checkpoint at 40 counted as having read the lower offsets.
+
+**Fix.** A commit that has passed a lost tail also has the start of the replacement as a possible start, with the next leader epoch. A checkpoint with an earlier epoch has read nothing of such a gap.
+
+**Test.** `OriginHistoryMoveTest.otherSitesKeepTheDeletedReplacementOfATailThatTheGroupHasRead`.
+
+**Cost.** The move back to a site that holds those records repeats from them.
+
+## Open
+
+The fix needs the point of divergence in the commit's gaps, and a replacement with a later leader epoch. A group that reads the tail and starts again at the origin has no such gap.
+Kafka forgets where an epoch ended once the log start has passed it, so the origin cannot name the first deleted record. No other fix was tried.
+`otherSitesKeepTheDeletedReplacementOfATailThatTheGroupHasReadAtTheOrigin` is expected to fail.
