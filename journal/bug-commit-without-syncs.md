@@ -17,6 +17,12 @@ the other sites moved the group past the lost records that they held. The last c
 [second topic](bug-gap-lost-in-crash.md#power-loss); see `GapDurabilityTest`.
 
 **Third fix.** A sink that took over during the outage stored nothing, because its incomplete map would outrank the stored one. It now writes that map to the second topic under a key of its own, from which
-conversions take only the losses. `GapDurabilityTest.lossAfterATakeoverDuringAnOutageOfTheSyncsIsInCommits` was the expected failure. If both topics are unavailable, only the sink knows the loss: `lossDuringAnOutageOfBothTopicsIsInCommits` is expected to fail, and no fix was attempted.
+conversions take only the losses. `GapDurabilityTest.lossAfterATakeoverDuringAnOutageOfTheSyncsIsInCommits` was the expected failure. If both topics are unavailable, only the sink knows the loss: `lossDuringAnOutageOfBothTopicsIsInCommits` is expected to fail.
+
+**Failed attempt.** The sink waited for the stored gap without its timeout of 15 s, so that no group could pass the loss. It then waits at the origin's log start. In a scripted outage of both topics
+for 120 s, with 60 offsets of retention, the copy stayed at offset 29 while the origin grew to 289 records and deleted all but its last 60 offsets. With the timeout, the copy kept up.
+That replaces a skip which needs a move by a loss which needs none.
+
+**Rejected on paper.** Holding conversions while both topics are unreadable misses partitions below `min.insync.replicas`, which can be read but not written.
 
 **Cost.** Each new loss evaluates the positions of its partition again.

@@ -18,3 +18,6 @@ A second limit, of 20,000 new seeds per group, refused a group that reads all pa
 **What remains.** Memory is finite, so some limit must refuse positions; `position_limit_exceeded` reports it. `OpenPositionBugsTest.groupWithMoreIdlePartitionsThanAShardHoldsIsSeeded` is expected to fail.
 The limit on an outage's presumed seeds keeps them from delaying real positions. `OpenSeedBugsTest` shows it. It was not reported, because `failover` refuses a group that exceeds a limit,
 and an unrelated topic must not block a move. It now raises `position_limit_exceeded` without changing that verdict. `MissingSeedTest.exhaustedOutageSeedsAreReportedUntilTheSiteReturns` failed before.
+
+**Failed attempt.** With 250,000 presumed seeds per shard instead of 4,500, the test's 4,501 topics were seeded. That only moves the bound: seeds number groups times new partitions, and Kafka has no
+offset that covers several. At 50 shards it would permit 12.5 million commits in the queue of the surviving sites' real positions, at the start of an outage. That load was not measured, so the limit stays.

@@ -34,7 +34,10 @@ Each has a test in `SeedEvidenceTest` that failed before.
 
 What remains are [the limits](bug-seed-limit.md), and a topic with an unrelated name and no commit in a compacted subscription. No record names that topic.
 Nor does any name an existing topic in which an `assign()` group has committed nothing (simulation seed 3918): its commits equal those of a group that reads one origin only.
-Seeding all origins for every such group would make `failover` refuse its exact moves as `seeded`, and was not built. `OpenSeedBugsTest` has the expected failures.
+`OpenSeedBugsTest` has the expected failures.
+
+**Failed attempt.** Every `assign()` group got inferred seeds in all origins of its topics. `idleOriginOfAnAssignGroupIsSeeded` then passed, and 10 other cases failed:
+`failover` refused exact moves as `seeded` or `copy behind`, and a deleted group's offsets returned. It also triples the positions of a group that reads one origin.
 
 ## Idle origins of an `assign()` group in an outage
 
