@@ -11,6 +11,7 @@ import io.sitemirror.worker.position.model.CheckpointVersion;
 import io.sitemirror.worker.position.model.MergeResult;
 import io.sitemirror.worker.position.model.TranslationState;
 import io.sitemirror.worker.position.state.GroupState;
+import io.sitemirror.worker.position.state.InexactRuns;
 import io.sitemirror.worker.position.state.MirrorScope;
 import io.sitemirror.worker.position.state.PositionState;
 import io.sitemirror.worker.proto.GroupSummary;
@@ -259,7 +260,8 @@ final class GroupInspector {
             }
             if (topics.isDeletedAtSource()
                     || (current != null
-                            && (isBehindCurrentCommit(position, current) || precedesInexactRun(position, current)))) {
+                            && (isBehindCurrentCommit(position, current)
+                                    || InexactRuns.hasLaterRun(shard.state, position, current.version())))) {
                 summary.setInexact(true);
             }
             inspectActivePosition(position, summary);
@@ -413,16 +415,6 @@ final class GroupInspector {
                         && position.offset() < readEnd.offset()
                         && readEnd.leaderEpoch() >= 0
                         && position.leaderEpoch() > readEnd.leaderEpoch());
-    }
-
-    /** An inexact commit is only a lower bound, so a later run may have passed {@code selected}. */
-    private static boolean precedesInexactRun(PositionState position, Checkpoint selected) {
-        return position.mergeVersions().winners().stream()
-                .anyMatch(other -> other.kind() == CheckpointVersion.Kind.COMMIT
-                        && !other.details().exact()
-                        && !other.site().equals(selected.getSite())
-                        && other.runs().getCounter(selected.getSite())
-                                >= selected.version().getRun());
     }
 
     /** A group's further instances get the answer of its first one, unless its activity withholds another offset. */

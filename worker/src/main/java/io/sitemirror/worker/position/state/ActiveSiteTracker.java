@@ -96,10 +96,11 @@ final class ActiveSiteTracker {
     void recordRemoteChange(PositionState position, @Nullable Checkpoint previous, Checkpoint checkpoint) {
         CheckpointVersion version = checkpoint.version();
         GroupState group = position.group;
-        // After a takeover, it is unknown what the other site had received.
+        // After a takeover, it is unknown what the other site had received. InexactRuns compares the ends of both runs.
         if (version.kind() == CheckpointVersion.Kind.COMMIT
                 && group.commitTimestampMs != 0
                 && (group.getLastCommitTimeMs() == 0
+                        || (!version.details().exact() && version.details().lastCommitTimeMs() != 0)
                         || group.commitTimestampMs + MAX_IMPORT_DELAY_MS > state.getSilenceStartMs(version.site())
                         || (!version.passive()
                                 && group.commitTimestampMs + MAX_IMPORT_DELAY_MS > state.getCurrentTimeMillis()))) {
