@@ -338,7 +338,10 @@ public final class CheckpointRecovery {
      */
     private Checkpoint limitToRestoredEpoch(PositionState position, Checkpoint restored, Checkpoint returned) {
         int leaderEpoch = restored.position().leaderEpoch();
-        Checkpoint kept = restored.withVersion(returned.version());
+        // Sites that know one run with different details keep returning it while this site's position is lower.
+        boolean sameRun = restored.version().runs().equals(returned.version().runs())
+                && restored.version().lineage().equals(returned.version().lineage());
+        Checkpoint kept = sameRun ? restored : restored.withVersion(returned.version());
         if (position.group.leaderEpoch > leaderEpochBeforeRestart || leaderEpoch < 0) {
             return kept;
         }

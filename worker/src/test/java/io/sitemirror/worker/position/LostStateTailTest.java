@@ -1,0 +1,98 @@
+package io.sitemirror.worker.position;
+
+import static io.sitemirror.testing.KnownBug.expectFailure;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sitemirror.worker.kafka.group.GroupRecord;
+import io.sitemirror.worker.position.session.ShardId;
+import io.sitemirror.worker.testing.SimulatedLog;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A site loses the tail of its state topic, but none of its commits, and gets its checkpoint back from the other sites. */
+class LostStateTailTest extends CommitScenario {
+    /** The origin keeps its stored position. East never received the version that has the time of its last commit. */
+    @Test
+    void exportsEndAlthoughThePeersKnowAnOriginsRunWithDifferentDetails() {
+        long stateEndOffset = commitAndStore(north, 200);
+        commitAndWait(north, 300);
+        commitAndWait(east, 400);
+        mesh.isolateSite(east);
+        mesh.advanceSeconds(10);
+        assertPositions(400, 400, 400);
+
+        north.killWorkers();
+        getStateLog(north).truncate(stateEndOffset);
+        mesh.restoreAll();
+        mesh.advanceSeconds(30);
+
+        assertThat(new SimulatedCommands(mesh, report -> {})
+                        .describeGroup(north, GROUP)
+                        .orElseThrow()
+                        .getUnchangedMs())
+                .isGreaterThan(15_000);
+        assertPositions(400, 400, 400);
+    }
+
+    @Test
+    void lostOverrideDoesNotHoldBackTheRunningGroupAfterARestart() {
+        configureGroups("max-overlap: 20s");
+        east.joinGroup(GROUP, List.of(ORIGIN));
+        long stateEndOffset = commitAndStore(east, 500);
+        commitWithoutLeaderEpoch(north, 20);
+        for (long offset = 510; offset <= 620; offset += 10) {
+            commitAndWait(east, offset);
+        }
+        assertPositions(620, 620, 620);
+
+        east.stopSite();
+        getStateLog(east).truncate(stateEndOffset);
+        mesh.advanceSeconds(10);
+        commitAndWait(east, 700);
+        // Harbor returns the override before North's rewind arrives again.
+        mesh.cutLink(north, east);
+        restartWorkers(east);
+        mesh.restoreAll();
+        commitAndWait(east, 800);
+        mesh.advanceSeconds(10);
+
+        expectFailure(
+                "lost-site-state",
+                "but was: 620L",
+                () -> assertThat(harbor.fetchPosition(GROUP, ORIGIN)).isEqualTo(800));
+    }
+
+    /** The twin of the history above: East's real rewind follows North's, so its version equals that of an override. */
+    @Test
+    void restoredSiteRegainsARewindThatResemblesAnOverride() {
+        commitWithoutLeaderEpoch(north, 50);
+        east.joinGroup(GROUP, List.of(ORIGIN));
+        long stateEndOffset = commitAndStore(east, 500);
+        long offsetsEndOffset =
+                east.coordinator.getLog(GroupRecord.TOPIC, GROUP).getEndOffset();
+        commitAndWait(east, 20);
+
+        east.stopSite();
+        east.coordinator.truncateLog(GROUP, offsetsEndOffset);
+        getStateLog(east).truncate(stateEndOffset);
+        mesh.advanceSeconds(10);
+        commitAndWait(east, 510);
+        restartWorkers(east);
+        commitAndWait(east, 520);
+        east.leaveGroup(GROUP);
+        mesh.advanceSeconds(10);
+
+        assertPositions(20, 20, 20);
+    }
+
+    /** Returns the end offset of the state log of {@code site} once it has the commit. */
+    private long commitAndStore(SimulatedSite site, long offset) {
+        commitAndWait(site, offset);
+        mesh.advanceSeconds(12);
+        return getStateLog(site).getEndOffset();
+    }
+
+    private static SimulatedLog getStateLog(SimulatedSite site) {
+        return site.coordinator.getLog(ShardId.STATE_TOPIC, GROUP);
+    }
+}
