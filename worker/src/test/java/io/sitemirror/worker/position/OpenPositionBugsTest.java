@@ -128,6 +128,24 @@ class OpenPositionBugsTest extends CommitScenario {
                 () -> assertThat(east.fetchPosition("other", ORIGIN)).isEqualTo(10));
     }
 
+    /** Only North has the first checkpoint, and it relays none before Harbor has been silent for 6 s. */
+    @Test
+    void groupWhoseFirstCheckpointReachedOnlyASiteThatIsThenCutOffHasAPosition() {
+        mesh.cutLink(east, harbor);
+        harbor.commitPosition("other", ORIGIN, 10);
+        mesh.advanceSeconds(1);
+        harbor.stopSite();
+        mesh.advanceSeconds(2);
+        mesh.isolateSite(north);
+        mesh.advanceSeconds(15);
+
+        assertThat(north.fetchPosition("other", ORIGIN)).isEqualTo(10);
+        expectFailure(
+                AMBIGUOUS,
+                "but was: -1L",
+                () -> assertThat(east.fetchPosition("other", ORIGIN)).isEqualTo(10));
+    }
+
     @Test
     void groupWithMoreIdlePartitionsThanAShardHoldsIsSeeded() {
         mesh.sites.forEach(site -> site.setPartitionCount(260_000));
