@@ -35,5 +35,5 @@ The wait for the offset syncs is [fixed](bug-empty-copy-waits-for-syncs.md).
 | 56630, 5580 | `failover` resolves a conflict, whose origin was not traced |
 | 42464, 28885, 55513, 12317, 13780, 70202 | Probably [a stale leader epoch](bug-stale-epoch-after-restart.md): each has such a client and an election |
 | 3073 | A takeover waits for its state partition |
-| 35462 | The group starts on a clamped translation of its site's own checkpoint, and its first commit replaces that: 5 more repeats. Not fixed. |
+| 35462 | The group starts on a clamped translation of its site's own checkpoint, and its first commit replaces that: 5 more repeats. [Fixed since](bug-takeover-in-refill-lowers-position.md). |
 | 37210, 54995 | A reported age is too low; not traced |

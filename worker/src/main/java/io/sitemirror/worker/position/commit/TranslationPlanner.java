@@ -289,6 +289,7 @@ public final class TranslationPlanner {
                     ? omitRejectedMetadata(selector.selectTranslation(position, merge, candidates))
                     : null;
             if (write != null) {
+                storeOwnUnclamped(write);
                 return isWriteDue(write, merge) ? write : null;
             }
             position.recordLookup(false, position.getEarlierPendingCheckpoint());
@@ -296,6 +297,17 @@ public final class TranslationPlanner {
             summary.setState(position, TranslationState.PENDING, source, merge);
         }
         return null;
+    }
+
+    /** A successor that lacked this value would replace the site's own checkpoint with the first commit in a refilling copy. */
+    private void storeOwnUnclamped(Write write) {
+        PositionState position = write.position();
+        if (position.getCommittedOffset() == PositionState.NO_OFFSET
+                && write.checkpoint().getSite().equals(state.getScope().site())
+                && !Objects.equals(write.getUnclamped(), position.getUnclamped())) {
+            state.setUnclamped(position, write.getUnclamped());
+            state.requireStore(position);
+        }
     }
 
     private boolean lacksTranslation(PositionState position, String source) {

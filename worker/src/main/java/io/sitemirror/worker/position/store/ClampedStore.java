@@ -94,9 +94,10 @@ public final class ClampedStore {
         return stale != null && stale.originOffset() > start.offset();
     }
 
-    /** Sets the value that the state has. */
+    /** Sets the value that the state has. It applies only together with a committed offset. */
     public void restoreValue(PositionState position) {
-        putValue(position, position.getUnclamped(), position.getCommittedOffset());
+        long offset = position.getCommittedOffset();
+        putValue(position, offset == PositionState.NO_OFFSET ? null : position.getUnclamped(), offset);
     }
 
     public void sendChanges() {
