@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,10 @@ final class SubscriptionInspector {
 
     private final Set<String> lastSubscription;
     private final Set<String> expressions;
+
+    /** The patterns of the topics whose members stopped before the last ones. */
+    private final Map<String, Set<String>> formerExpressionsByTopic = new HashMap<>();
+
     private final Map<String, Set<String>> committingSitesByTopic = new HashMap<>();
     private boolean movedAway;
 
@@ -45,6 +50,9 @@ final class SubscriptionInspector {
                     && position.getSource().equals(scope.site())) {
                 currentTopics.add(position.partition.topic());
             }
+            if (group.getSubscribedTopics().isEmpty() && position.isUnsubscribed()) {
+                addFormerSubscription(position);
+            }
             position.getCheckpoints().forEach(checkpoint -> addCheckpoint(position, checkpoint));
             movedAway |= !position.getSource().equals(scope.site())
                     && isCommit(position.findVersion(scope.site()))
@@ -52,9 +60,17 @@ final class SubscriptionInspector {
         }
     }
 
+    private void addFormerSubscription(PositionState position) {
+        CheckpointVersion own = position.findVersion(scope.site());
+        List<String> commitPatterns = own == null ? null : own.details().patterns();
+        formerExpressionsByTopic
+                .computeIfAbsent(position.partition.topic(), unused -> new HashSet<>())
+                .addAll(commitPatterns == null ? List.of() : commitPatterns);
+    }
+
     /** Returns whether the group runs or last ran at this site, with {@code topic} among its topics. */
     boolean isReadHere(String topic) {
-        return !movedAway && (lastSubscription.isEmpty() ? currentTopics : lastSubscription).contains(topic);
+        return !movedAway && (wasSubscribed(topic) || (lastSubscription.isEmpty() && currentTopics.contains(topic)));
     }
 
     /** Returns the origins of an input that the local topology lacks. Brokers refuse to extend a topology. */
@@ -94,13 +110,15 @@ final class SubscriptionInspector {
                 summary.addTopologyTopics(origin.toLocalPartition(target).topic());
             }
         }
-        List<Pattern> patterns = compilePatterns(expressions);
+        List<Pattern> lastPatterns = compilePatterns(expressions);
         for (String topic : currentTopics) {
             OriginPartition origin = scope.findExportedOrigin(new TopicPartition(topic, 0), target);
             if (origin == null) {
                 continue;
             }
             String targetName = origin.toLocalPartition(target).topic();
+            Set<String> formerExpressions = formerExpressionsByTopic.get(topic);
+            List<Pattern> patterns = formerExpressions == null ? lastPatterns : compilePatterns(formerExpressions);
             if (currentTopics.contains(targetName)
                     || lastSubscription.contains(targetName)
                     || patterns.stream().anyMatch(pattern -> pattern.matches(targetName))) {
@@ -111,19 +129,13 @@ final class SubscriptionInspector {
                     .filter(name -> !name.equals(topic))
                     .toList();
             boolean readsAllOrigins = otherOrigins.stream().allMatch(name -> readsBothTopics(topic, name));
-            if (!patterns.isEmpty() || (lastSubscription.contains(topic) && !readsAllOrigins)) {
+            if (wasSubscribed(topic) && (hasKnownPatterns(topic, patterns) || !readsAllOrigins)) {
                 summary.addMissedTopics(targetName);
             } else if (otherOrigins.isEmpty() || !readsAllOrigins) {
                 summary.addUnverifiedTopics(targetName);
             }
         }
-        if (!currentTopics.isEmpty()
-                && group.positions.values().stream()
-                        .filter(PositionState::hasOwnCommit)
-                        .map(position -> position.partition)
-                        .anyMatch(partition -> scope.findExportedOrigin(partition, target) == null
-                                && (group.getTopicsToSeed().isEmpty()
-                                        || lastSubscription.contains(partition.topic())))) {
+        if (!currentTopics.isEmpty() && (hasUnmirroredCommit(target) || hasUnmirroredSubscription(target))) {
             summary.setPartlyMirrored(true);
         }
         // Kafka accepts no commit in a partition that does not exist, so the catalog lacks an added one.
@@ -136,9 +148,40 @@ final class SubscriptionInspector {
         }
     }
 
+    /** Returns whether any member of the group's last run subscribed to {@code topic}. */
+    private boolean wasSubscribed(String topic) {
+        return lastSubscription.contains(topic) || formerExpressionsByTopic.containsKey(topic);
+    }
+
+    private boolean hasUnmirroredCommit(String target) {
+        return group.positions.values().stream()
+                .filter(PositionState::hasOwnCommit)
+                .map(position -> position.partition)
+                .anyMatch(partition -> scope.findExportedOrigin(partition, target) == null
+                        && (group.getTopicsToSeed().isEmpty() || wasSubscribed(partition.topic())));
+    }
+
+    /** Many clients commit nothing in an idle topic. A subscription can also name a topic that does not exist. */
+    private boolean hasUnmirroredSubscription(String target) {
+        return Stream.of(lastSubscription, formerExpressionsByTopic.keySet(), Set.of(group.excludedTopic))
+                .flatMap(Set::stream)
+                .filter(topic -> scope.topics().containsKey(topic)
+                        || scope.excludedTopics().contains(topic))
+                .anyMatch(topic -> scope.findExportedOrigin(new TopicPartition(topic, 0), target) == null);
+    }
+
+    /** A group keeps a limited number of patterns, which may lack the one that matches {@code topic}. */
+    private static boolean hasKnownPatterns(String topic, List<Pattern> patterns) {
+        return patterns.size() < GroupState.MAX_PATTERN_COUNT
+                ? !patterns.isEmpty()
+                : patterns.stream().anyMatch(pattern -> pattern.matches(topic));
+    }
+
     /** A stopped group's subscription may predate {@code otherTopic}; another site's commits then show the pattern. */
     private boolean readsBothTopics(String topic, String otherTopic) {
-        return lastSubscription.contains(otherTopic)
+        return (formerExpressionsByTopic.containsKey(topic)
+                        ? wasSubscribed(otherTopic)
+                        : lastSubscription.contains(otherTopic))
                 || (group.getSubscribedTopics().isEmpty()
                         && !Collections.disjoint(
                                 committingSitesByTopic.getOrDefault(topic, Set.of()),

@@ -148,11 +148,29 @@ public final class OffsetsTail {
             group.setStartTimeMs(Math.min(timestampMs, clock.getCurrentTimeMillis()));
             group.positions.values().forEach(state::requestStore);
         }
+        if (!group.getSubscribedTopics().isEmpty()) {
+            recordTopicsOfRun(group, previousTopics);
+        }
         if (previousTopics.isEmpty() && !group.getSubscribedTopics().isEmpty() && recordOffset >= knownEndOffset) {
             commitApplier.applyJoin(group, replaying ? timestampMs : clock.getCurrentTimeMillis());
         }
         if (replaying && change.isDeparture()) {
             group.recordCompactedSubscription(change.getKeyPattern());
+        }
+    }
+
+    /** Stores what the subscription of the run's last member may not show. */
+    private void recordTopicsOfRun(GroupState group, Set<String> previousTopics) {
+        String excludedTopic = group.getSubscribedTopics().stream()
+                .filter(state.getScope().excludedTopics()::contains)
+                .findFirst()
+                .orElse(previousTopics.isEmpty() ? "" : group.excludedTopic);
+        boolean changed = !excludedTopic.equals(group.excludedTopic);
+        group.excludedTopic = excludedTopic;
+        for (PositionState position : group.positions.values()) {
+            if (position.updateUnsubscribed(previousTopics) || changed) {
+                state.requestStore(position);
+            }
         }
     }
 

@@ -22,7 +22,7 @@ public final class GroupState {
     /** Keeps a version, which each stored block and each connection repeats, small. */
     private static final int MAX_PATTERN_LENGTH = 1_000;
 
-    private static final int MAX_PATTERN_COUNT = 4;
+    public static final int MAX_PATTERN_COUNT = 4;
 
     /** A rewind at {@code site} that a local commit passed at {@code timeMs}, after its replay or not if {@code possiblyReplayed}. */
     record OverriddenRewind(TopicPartition partition, String site, long timeMs, boolean possiblyReplayed) {}
@@ -57,6 +57,9 @@ public final class GroupState {
 
     /** The topics of the last subscription that had members. It is not stored once the group is empty. */
     private Set<String> lastSubscribedTopics = Set.of();
+
+    /** One excluded topic that members have subscribed to since the group was last empty, or an empty string. */
+    public String excludedTopic = "";
 
     /** The broker-side patterns of members of which the replay showed only the departure; null if there were none. */
     private @Nullable Set<String> compactedPatterns;

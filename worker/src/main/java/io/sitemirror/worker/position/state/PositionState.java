@@ -13,6 +13,7 @@ import io.sitemirror.worker.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -65,6 +66,9 @@ public final class PositionState {
 
     /** Whether the current members subscribed before the last translation, which was the group's first offset here. */
     private boolean membersPrecedeFirstOffset;
+
+    /** Whether the topic left the subscription while other members remained, and the group has not been restarted since. */
+    private boolean unsubscribed;
 
     /** Whether the log has a translated rewind that the stored state lacked, so that the checkpoints predate it. */
     private boolean rewindCheckpointLost;
@@ -404,6 +408,19 @@ public final class PositionState {
         return group.getSubscribedTopics().contains(partition.topic());
     }
 
+    public boolean isUnsubscribed() {
+        return unsubscribed;
+    }
+
+    /** Applies a change of the subscription from {@code previousTopics} that leaves members. Returns whether that must be stored. */
+    public boolean updateUnsubscribed(Set<String> previousTopics) {
+        boolean wasUnsubscribed = unsubscribed;
+        unsubscribed = !isSubscribed()
+                && !previousTopics.isEmpty()
+                && (wasUnsubscribed || previousTopics.contains(partition.topic()));
+        return unsubscribed != wasUnsubscribed;
+    }
+
     /** Returns whether the group rereads a recreated copy, and has not reached the checkpoint of {@code localSite}. */
     public boolean isBehindOwnCheckpoint(String localSite) {
         Checkpoint own = unclamped == null ? null : findCheckpoint(localSite);
@@ -547,6 +564,7 @@ public final class PositionState {
                 .setDisplaced(displaced)
                 .setTranslatedUnderMembers(translatedUnderMembers)
                 .setMembersPrecedeFirstOffset(membersPrecedeFirstOffset)
+                .setUnsubscribed(unsubscribed)
                 .setTranslationExact(translationExact)
                 .setClampedEndOffset(clampedEndOffset)
                 .setRewindCheckpointLost(rewindCheckpointLost)
@@ -582,6 +600,7 @@ public final class PositionState {
         displaced = stored.getDisplaced();
         translatedUnderMembers = stored.getTranslatedUnderMembers();
         membersPrecedeFirstOffset = stored.getMembersPrecedeFirstOffset();
+        unsubscribed = stored.getUnsubscribed();
         translationExact = stored.getTranslationExact();
         clampedEndOffset = stored.getClampedEndOffset();
         rewindCheckpointLost = stored.getRewindCheckpointLost();

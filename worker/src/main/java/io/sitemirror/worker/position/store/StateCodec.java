@@ -128,6 +128,7 @@ public final class StateCodec {
                 group.restoreDiscoveryTime(block.getDiscoveryTimeMs());
                 group.setStartTimeMs(block.getGroupStartTimeMs());
                 group.seeded |= block.getGroupSeeded();
+                group.excludedTopic = block.getGroupExcludedTopic();
                 group.commitTimestampMs = Math.max(group.commitTimestampMs, block.getGroupCommitTimestampMs());
                 List<String> parts = readMetadataParts(records, key);
                 Iterator<String> unreadParts = parts.iterator();
@@ -199,6 +200,7 @@ public final class StateCodec {
                 .setDiscoveryTimeMs(block.group.getStoredDiscoveryTimeMs())
                 .setGroupStartTimeMs(block.group.getStartTimeMs())
                 .setGroupSeeded(block.group.seeded)
+                .setGroupExcludedTopic(block.group.excludedTopic)
                 .setGroupCommitTimestampMs(block.group.commitTimestampMs);
         BlockTables tables =
                 new BlockTables(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
