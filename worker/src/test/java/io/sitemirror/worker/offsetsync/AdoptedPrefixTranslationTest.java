@@ -185,6 +185,21 @@ class AdoptedPrefixTranslationTest {
                 .containsExactly(new OriginGap(former.position(), new OriginPosition(originId, -1, 100)));
     }
 
+    @ParameterizedTest
+    @CsvSource({"95, 0, BEFORE_GAP", "100, 12, EXACT"})
+    void positionInALaterTopicPassesNoUnreadAdoptedRecord(long formerEndOffset, long expectedOffset, Kind kind) {
+        OriginPosition topicStart = new OriginPosition(Uuid.ONE_UUID, -1, 0);
+        recorder.recordStart(topicStart);
+        site.copyRecord(recorder, new OriginHeader(Uuid.ONE_UUID, 0, 0));
+        site.copyRecord(recorder, new OriginHeader(Uuid.ONE_UUID, 0, 1));
+        List<OriginGap> gaps = List.of(new OriginGap(new OriginPosition(originId, 0, formerEndOffset), topicStart));
+
+        LocalPosition translation =
+                site.translate(translator -> translator.toLocal(COPY, new OriginPosition(Uuid.ONE_UUID, 0, 1), gaps));
+
+        assertThat(translation).isEqualTo(new LocalPosition(expectedOffset, kind));
+    }
+
     @Test
     void positionFromTheEndOfThePrefixIsExact() {
         assertThat(toLocal(100)).isEqualTo(new LocalPosition(11, Kind.EXACT));

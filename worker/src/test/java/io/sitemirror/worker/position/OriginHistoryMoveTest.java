@@ -322,6 +322,34 @@ class OriginHistoryMoveTest {
         assertThat(fetchIndex(north)).as("index after the same deletion").isEqualTo(215);
     }
 
+    @ParameterizedTest
+    @CsvSource({"200, east", "210, east", "210, north"})
+    void copyKeepsTheAdoptedRecordsOfAnotherSitesGap(int index, String readingSite) {
+        adoptRecordsAtEast();
+        produceRecords(20);
+        runConsumer(north, 100);
+        deleteRecordsBefore(harbor, 110);
+
+        runConsumer(harbor, index);
+        assertThat(List.of(north, east)).map(this::fetchIndex).containsOnly(100);
+
+        runConsumer(mesh.getSite(readingSite), 115);
+        assertThat(mesh.sites).map(this::fetchIndex).containsOnly(index);
+    }
+
+    @Test
+    void gapHoldsNoCopyThatHasDeletedThoseAdoptedRecords() {
+        adoptRecordsAtEast();
+        produceRecords(20);
+        runConsumer(north, 100);
+        deleteRecordsBefore(harbor, 110);
+        runConsumer(harbor, 210);
+
+        deleteRecordsBefore(east, 110);
+
+        assertThat(List.of(north, east)).map(this::fetchIndex).containsExactly(100, 210);
+    }
+
     @Test
     void otherSitesKeepTheAdoptedRecordsThatTheGroupsOwnSiteDeleted() {
         adoptRecordsAtEast();

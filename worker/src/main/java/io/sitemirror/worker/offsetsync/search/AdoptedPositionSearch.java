@@ -61,6 +61,14 @@ public final class AdoptedPositionSearch {
                 .orElse(0L);
     }
 
+    /** Like {@link #findOriginOffset}, but also considers the located positions of other sites. */
+    public long findPassedEnd(long copyOffset) {
+        return copyOffsets.entrySet().stream()
+                .filter(entry -> entry.getValue() > 0 && entry.getValue() <= copyOffset)
+                .mapToLong(entry -> entry.getKey().offset())
+                .reduce(findOriginOffset(copyOffset), Math::max);
+    }
+
     /** Returns the lowest origin offset of a located commit from {@code copyOffset} on, or else the end of the prefix. */
     public long findMaxOriginOffset(long copyOffset) {
         return originOffsets.entrySet().stream()

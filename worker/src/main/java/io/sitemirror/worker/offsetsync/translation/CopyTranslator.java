@@ -431,9 +431,33 @@ final class CopyTranslator extends PartitionTranslator implements TailProbe.List
                 requestNotification();
             }
         }
-        return gaps == null
-                ? GapSearch.limitOriginTranslation(currentSearch, result, position, groupOffset)
+        if (gaps == null) {
+            return GapSearch.limitOriginTranslation(currentSearch, result, position, groupOffset);
+        }
+        long adoptedGapOffset = findAdoptedGap(map, gaps, readEndOffset);
+        return adoptedGapOffset < result.offset()
+                ? log.createPosition(adoptedGapOffset, LocalPosition.Kind.BEFORE_GAP)
                 : GapSearch.limitTranslation(currentSearch, result, position, gaps, readEndOffset);
+    }
+
+    /** Returns an offset at or before the first adopted record from {@code minOffset} on in {@code gaps}, or the maximum. */
+    private long findAdoptedGap(OffsetMap map, List<OriginGap> gaps, long minOffset) {
+        if (prefix == null || Math.max(minOffset, log.getStartOffset()) >= prefix.copyEndOffset()) {
+            return Long.MAX_VALUE;
+        }
+        AdoptedPositionSearch adopted = getAdoptedSearch();
+        long passedEndOffset = adopted == null ? 0 : adopted.findPassedEnd(Math.max(minOffset, log.getStartOffset()));
+        long offset = Long.MAX_VALUE;
+        for (OriginGap gap : gaps) {
+            boolean mayHoldRecords = gap.isRetentionLoss()
+                    ? gap.end().offset() > passedEndOffset
+                    : map.segments().size() > 1
+                            || !gap.start().topicId().equals(gap.end().topicId());
+            if (mayHoldRecords && prefix.containsPosition(gap.start())) {
+                offset = Math.min(offset, Math.max(minOffset, findAdoptedOffset(gap.start(), null)));
+            }
+        }
+        return offset;
     }
 
     /**
@@ -509,13 +533,17 @@ final class CopyTranslator extends PartitionTranslator implements TailProbe.List
                 : adoptedRecords;
     }
 
+    /** Returns whether {@code offset} is the log start, and lies between deleted and retained adopted records. */
+    boolean isAdoptedLogStart(long offset) {
+        return prefix != null && offset == log.getStartOffset() && offset > 0 && offset < prefix.copyEndOffset();
+    }
+
     /** See {@link OffsetTranslator#findDeletedAdoptedEnd}. */
     long findDeletedAdoptedEnd(OriginPosition position) {
         long startOffset = log.getStartOffset();
         if (prefix == null
                 || !prefix.containsPosition(position)
-                || startOffset <= 0
-                || startOffset >= prefix.copyEndOffset()
+                || !isAdoptedLogStart(startOffset)
                 || findAdoptedOffset(position, null) >= startOffset) {
             return 0;
         }

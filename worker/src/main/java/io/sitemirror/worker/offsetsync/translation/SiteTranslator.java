@@ -193,11 +193,11 @@ public final class SiteTranslator implements OffsetTranslator {
             unvalidatedCopies.addCopy(partition, copy);
         }
         if (result != null
-                && result.kind() == LocalPosition.Kind.DIVERGED
+                && (result.kind() == LocalPosition.Kind.DIVERGED || result.kind() == LocalPosition.Kind.BEFORE_GAP)
                 && translator instanceof CopyTranslator copy) {
-            if (copy.findDeletedAdoptedEnd(position) > position.offset()) {
-                // The origin offset of the log start limits the gap of a group that starts there.
-                locateAdoptedCommit(partition, copy.log.getStartOffset());
+            if (copy.isAdoptedLogStart(result.offset())) {
+                // The origin offset of the log start shows which records of a gap are deleted.
+                locateAdoptedCommit(partition, result.offset());
             }
             adoptedCopies.addCopy(partition, copy.getAdoptedSearch());
         }
