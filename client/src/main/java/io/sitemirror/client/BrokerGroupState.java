@@ -54,6 +54,11 @@ final class BrokerGroupState implements GroupState {
     }
 
     @Override
+    public Optional<ClampedPosition> findDeletedPosition(TopicPartition partition) {
+        return lookup == null ? Optional.empty() : lookup.findDeletedPosition(partition, creationTimeMs);
+    }
+
+    @Override
     public Optional<OffsetAndMetadata> readCommit(TopicPartition partition) {
         return fetchOffset(group, partition);
     }

@@ -14,6 +14,9 @@ interface GroupState extends AutoCloseable {
     /** Returns the committed offsets of the last read position that a worker has advanced since the consumer's creation. */
     NavigableSet<Long> getReplacedOffsets(TopicPartition partition);
 
+    /** Returns the last value of a position that a worker had deleted at the last read, since the consumer's creation. */
+    Optional<ClampedPosition> findDeletedPosition(TopicPartition partition);
+
     Optional<OffsetAndMetadata> readCommit(TopicPartition partition);
 
     /** Returns the offset of the first retained record at or after {@code offset}, which must exist. */

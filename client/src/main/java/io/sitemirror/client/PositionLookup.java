@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -25,6 +26,10 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 public final class PositionLookup implements AutoCloseable {
     private static final int POLL_TIMEOUT_MS = 20;
     private static final int MAX_REPLACED_OFFSET_COUNT = 64;
+
+    private record Deletion(ClampedPosition position, long timeMs) {}
+
+    private final Map<TopicPartition, Deletion> deletions = new HashMap<>();
 
     /** For each position's earlier committed offsets, the timestamp of the record that replaced them. */
     private final Map<TopicPartition, TreeMap<Long, Long>> replacementTimesMs = new HashMap<>();
@@ -78,6 +83,13 @@ public final class PositionLookup implements AutoCloseable {
                 .collect(Collectors.toCollection(TreeSet::new));
     }
 
+    /** Returns the last value of a position that was deleted at or after {@code startTimeMs}. */
+    Optional<ClampedPosition> findDeletedPosition(TopicPartition partition, long startTimeMs) {
+        return Optional.ofNullable(deletions.get(partition))
+                .filter(deletion -> deletion.timeMs() >= startTimeMs)
+                .map(Deletion::position);
+    }
+
     @Override
     public void close() {
         consumer.close();
@@ -93,11 +105,23 @@ public final class PositionLookup implements AutoCloseable {
         TopicPartition partition = ClampedPosition.decodePartition(key, keyPrefix.length);
         ClampedPosition position = record.value() == null ? null : ClampedPosition.decodeValue(record.value());
         ClampedPosition previous = position == null ? positions.remove(partition) : positions.put(partition, position);
-        if (position == null || previous == null || position.committedOffset() < previous.committedOffset()) {
+        if (previous == null) {
+            deletions.remove(partition);
             replacementTimesMs.remove(partition);
             return;
         }
+        if (position == null) {
+            deletions.put(partition, new Deletion(previous, record.timestamp()));
+            return;
+        }
         TreeMap<Long, Long> timesMs = replacementTimesMs.computeIfAbsent(partition, unused -> new TreeMap<>());
+        if (position.committedOffset() < previous.committedOffset()) {
+            // An aborted translation restores the offset that it replaced. Any other decrease is a rewind.
+            boolean isRestored = timesMs.containsKey(position.committedOffset());
+            timesMs.tailMap(isRestored ? position.committedOffset() : Long.MIN_VALUE)
+                    .clear();
+            return;
+        }
         timesMs.put(previous.committedOffset(), record.timestamp());
         if (timesMs.size() > MAX_REPLACED_OFFSET_COUNT) {
             timesMs.pollFirstEntry();

@@ -5,7 +5,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.function.LongSupplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -25,6 +27,10 @@ import org.slf4j.LoggerFactory;
  * or a consumer's progress from it. Any other start below the unclamped position is a rewind. A rewind is stored before
  * its first record is delivered, so that the partition's next consumer does not resume dropping.
  *
+ * <p>Workers cannot see an {@code assign()} consumer in a partition that it has not committed. They advance the commit
+ * past its fetch position, and delete the clamped position after the exact translation. The records below such a commit
+ * are still dropped, because a restart would pass them too.
+ *
  * <p>Copied records are in origin order. A header that is not was forwarded by an application, and ends the dropping.
  */
 final class ProcessedRecordFilter implements AutoCloseable {
@@ -42,6 +48,16 @@ final class ProcessedRecordFilter implements AutoCloseable {
         long nextOffset = -1;
         boolean dropping;
         long replayCheckDeadlineNanos;
+
+        /** While dropping, the group's position at the other site. */
+        @Nullable
+        OriginPosition unclamped;
+
+        /** While dropping, the commit at which that ends because no clamped position confirms it. */
+        long dropEndOffset = Long.MAX_VALUE;
+
+        /** While dropping, whether the application has yet to get an offset with which it can replace the workers' commit. */
+        boolean mayBeBehindTranslation;
 
         /** While dropping, the highest header of the position's topic before {@link #nextOffset}. */
         @Nullable
@@ -87,13 +103,27 @@ final class ProcessedRecordFilter implements AutoCloseable {
                     && !storePossibleRewind(partition, state, first.offset(), backingOff);
         }
         state.nextOffset = records.get(records.size() - 1).offset() + 1;
-        ClampedPosition position = state.dropping ? clampedPositions.get(partition) : null;
+        OriginPosition unclamped = state.dropping ? state.unclamped : null;
         int count = 0;
-        while (position != null && count < records.size() && tryDropRecord(state, records.get(count), position)) {
+        while (unclamped != null && count < records.size() && tryDropRecord(state, records.get(count), unclamped)) {
             count++;
         }
         state.dropping = count == records.size();
         return count;
+    }
+
+    /** Returns whether all fetched records were dropped, and a commit after them would rewind the workers' translation. */
+    boolean isBehindTranslation(TopicPartition partition) {
+        PartitionState state = partitions.get(partition);
+        if (state == null || !state.dropping || !state.mayBeBehindTranslation) {
+            return false;
+        }
+        try {
+            state.mayBeBehindTranslation = findCommitWithoutEpoch(partition) > state.nextOffset;
+        } catch (KafkaException e) {
+            LOG.debug("Cannot read the commit of {}", partition, e);
+        }
+        return state.mayBeBehindTranslation;
     }
 
     @Override
@@ -197,15 +227,22 @@ final class ProcessedRecordFilter implements AutoCloseable {
             clampedPositions = group.readClampedPositions();
             refreshDeadlineNanos = nanoClock.getAsLong() + REFRESH_INTERVAL.toNanos();
         }
+        boolean rewound = state.rewindPending || first.offset() < state.nextOffset;
+        if (!state.dropping) {
+            state.dropEndOffset = Long.MAX_VALUE;
+        }
         ClampedPosition position = clampedPositions.get(partition);
+        if (position == null && !rewound) {
+            position = findOvertakingPosition(partition, state, first.offset());
+        }
         if (position == null) {
             return false;
         }
-        boolean rewound = state.rewindPending || first.offset() < state.nextOffset;
+        state.unclamped = position.unclamped();
         if (!rewound && state.dropping && isNextRecord(partition, state.nextOffset, first.offset())) {
             return !isReplayStored(partition, state, originOffset);
         }
-        if (!rewound && resumesAtCommit(partition, position, first.offset(), state.nextOffset < 0)) {
+        if (!rewound && resumesAtCommit(partition, state, position, first.offset())) {
             state.replayCheckDeadlineNanos = nanoClock.getAsLong() + REFRESH_INTERVAL.toNanos();
             long replayEnd = group.readReplayEnd(partition);
             // Without permission for this write, earlier consumers could not have stored their rewinds either.
@@ -217,12 +254,32 @@ final class ProcessedRecordFilter implements AutoCloseable {
         return false;
     }
 
+    /** Returns a deleted position whose translation is beyond {@code recordOffset}, and ends the dropping at that translation. */
+    private @Nullable ClampedPosition findOvertakingPosition(
+            TopicPartition partition, PartitionState state, long recordOffset) {
+        ClampedPosition deleted = group.findDeletedPosition(partition).orElse(null);
+        if (deleted == null || !(state.dropping || state.nextOffset < 0)) {
+            return null;
+        }
+        state.dropEndOffset = findCommitWithoutEpoch(partition);
+        return state.dropEndOffset >= deleted.committedOffset() && state.dropEndOffset > recordOffset ? deleted : null;
+    }
+
+    /** Returns the committed offset if a worker or a reset may have written it, otherwise -1. */
+    private long findCommitWithoutEpoch(TopicPartition partition) {
+        return group.readCommit(partition)
+                .filter(commit -> commit.leaderEpoch().isEmpty())
+                .map(OffsetAndMetadata::offset)
+                .orElse(-1L);
+    }
+
     private boolean resumesAtCommit(
-            TopicPartition partition, ClampedPosition position, long recordOffset, boolean isFirstPoll) {
+            TopicPartition partition, PartitionState state, ClampedPosition position, long recordOffset) {
         OffsetAndMetadata commit = group.readCommit(partition).orElse(null);
         if (commit == null) {
             return false;
         }
+        state.mayBeBehindTranslation = commit.leaderEpoch().isEmpty();
         boolean continuesClampedPosition = switch (position.getValidity(commit.offset())) {
             case VALID -> true;
             // A consumer's fetch position has a leader epoch; the target of an offset reset has none.
@@ -230,17 +287,34 @@ final class ProcessedRecordFilter implements AutoCloseable {
             case SUPERSEDED -> false;
         };
         // At the log's first record, resuming cannot be distinguished from seekToBeginning.
-        return continuesClampedPosition
-                && (isNextRecord(partition, commit.offset(), recordOffset)
-                        || (isFirstPoll
+        return ((continuesClampedPosition && isNextRecord(partition, commit.offset(), recordOffset))
+                        || (state.nextOffset < 0
                                 && commit.leaderEpoch().isEmpty()
-                                && resumesAtReplacedOffset(partition, recordOffset)))
+                                && resumesAtReplacedOffset(partition, state, position, commit.offset(), recordOffset)))
                 && !isNextRecord(partition, 0, recordOffset);
     }
 
     /** Workers cannot see an {@code assign()} consumer before its first commit, and advance the offset that it has fetched. */
-    private boolean resumesAtReplacedOffset(TopicPartition partition, long recordOffset) {
-        Long offset = group.getReplacedOffsets(partition).floor(recordOffset);
+    private boolean resumesAtReplacedOffset(
+            TopicPartition partition,
+            PartitionState state,
+            ClampedPosition position,
+            long committedOffset,
+            long recordOffset) {
+        NavigableSet<Long> offsets = new TreeSet<>(group.getReplacedOffsets(partition));
+        offsets.add(position.committedOffset());
+        ClampedPosition current = clampedPositions.get(partition);
+        if (current == null || committedOffset > current.committedOffset()) {
+            if (committedOffset <= recordOffset) {
+                return false;
+            }
+            state.dropEndOffset = committedOffset;
+        } else if (committedOffset != current.committedOffset() && !offsets.contains(committedOffset)) {
+            // A worker stores a clamped position before it commits it, so only a replaced offset can still be
+            // committed.
+            return false;
+        }
+        Long offset = offsets.floor(Math.min(recordOffset, committedOffset));
         return offset != null && isNextRecord(partition, offset, recordOffset);
     }
 
@@ -264,10 +338,11 @@ final class ProcessedRecordFilter implements AutoCloseable {
                 .orElse(null);
     }
 
-    private static boolean tryDropRecord(PartitionState state, ConsumerRecord<?, ?> record, ClampedPosition position) {
+    private static boolean tryDropRecord(PartitionState state, ConsumerRecord<?, ?> record, OriginPosition unclamped) {
         OriginHeader header = findHeader(record).orElse(null);
         if (header == null
-                || !header.isBefore(position.unclamped())
+                || record.offset() >= state.dropEndOffset
+                || !header.isBefore(unclamped)
                 || (state.lastHeader != null && ORIGIN_ORDER.compare(header, state.lastHeader) <= 0)) {
             return false;
         }

@@ -2,6 +2,7 @@ package io.sitemirror.client;
 
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ProcessedRecordInterceptor<K, V> implements ConsumerInterceptor<K, V> {
     /** False before kafka-clients 4.0. */
-    private static final boolean HAS_NEXT_OFFSETS = Arrays.stream(ConsumerRecords.class.getMethods())
+    static final boolean HAS_NEXT_OFFSETS = Arrays.stream(ConsumerRecords.class.getMethods())
             .anyMatch(method -> method.getName().equals("nextOffsets"));
 
     private @Nullable ProcessedRecordFilter filter;
@@ -65,9 +66,16 @@ public final class ProcessedRecordInterceptor<K, V> implements ConsumerIntercept
         if (totalDroppedCount == 0) {
             return records;
         }
-        return HAS_NEXT_OFFSETS
-                ? new ConsumerRecords<>(delivered, records.nextOffsets())
-                : new ConsumerRecords<>(delivered);
+        if (!HAS_NEXT_OFFSETS) {
+            return new ConsumerRecords<>(delivered);
+        }
+        Map<TopicPartition, OffsetAndMetadata> nextOffsets = new HashMap<>(records.nextOffsets());
+        for (TopicPartition partition : records.nextOffsets().keySet()) {
+            if (filter.isBehindTranslation(partition)) {
+                nextOffsets.remove(partition);
+            }
+        }
+        return new ConsumerRecords<>(delivered, nextOffsets);
     }
 
     @Override

@@ -39,9 +39,30 @@ class PositionLookupTest {
         assertThat(lookup.getReplacedOffsets(PARTITION, 2_500)).isEmpty();
     }
 
+    @Test
+    void keepsTheReplacedOffsetsAfterAnAbortAndADeletionUntilThePositionIsClampedAgain() {
+        consumer.assign(List.of(STORE_PARTITION));
+        consumer.seek(STORE_PARTITION, 0);
+        List.of(10, 20, 30, 20).forEach(offset -> storePosition(offset, 1_000));
+        storeValue(null, 2_000);
+        assertThat(lookup.getReplacedOffsets(PARTITION, 0)).containsExactly(10L);
+        assertThat(lookup.findDeletedPosition(PARTITION, 2_000).map(ClampedPosition::committedOffset))
+                .contains(20L);
+        assertThat(lookup.findDeletedPosition(PARTITION, 2_001)).isEmpty();
+
+        storePosition(50, 3_000);
+        assertThat(lookup.getReplacedOffsets(PARTITION, 0)).isEmpty();
+        assertThat(lookup.findDeletedPosition(PARTITION, 0)).isEmpty();
+    }
+
     private void storePosition(long committedOffset, long timestampMs) {
+        storeValue(
+                new ClampedPosition(new OriginPosition(new Uuid(1, 2), 0, 100), committedOffset).encodeValue(),
+                timestampMs);
+    }
+
+    private void storeValue(byte[] value, long timestampMs) {
         byte[] key = ClampedPosition.encodeKey("billing", PARTITION);
-        byte[] value = new ClampedPosition(new OriginPosition(new Uuid(1, 2), 0, 100), committedOffset).encodeValue();
         consumer.addRecord(new ConsumerRecord<>(
                 ClampedPosition.TOPIC,
                 0,
@@ -49,7 +70,7 @@ class PositionLookupTest {
                 timestampMs,
                 TimestampType.CREATE_TIME,
                 key.length,
-                value.length,
+                value == null ? -1 : value.length,
                 key,
                 value,
                 new RecordHeaders(),

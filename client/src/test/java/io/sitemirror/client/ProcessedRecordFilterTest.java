@@ -1,6 +1,7 @@
 package io.sitemirror.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.sitemirror.testing.KnownBug;
 import java.time.Duration;
@@ -34,6 +35,7 @@ class ProcessedRecordFilterTest {
     private Map<TopicPartition, ClampedPosition> positions = Map.of(PARTITION, new ClampedPosition(UNCLAMPED, 20));
     private OffsetAndMetadata commit = new OffsetAndMetadata(20);
     private final NavigableSet<Long> replacedOffsets = new TreeSet<>();
+    private Optional<ClampedPosition> deletedPosition = Optional.empty();
     private long replayEnd;
     private long nowNanos;
     private int lookupCount;
@@ -71,6 +73,69 @@ class ProcessedRecordFilterTest {
         commitFetchPosition(20);
 
         assertThat(countDropped(10, 100)).isZero();
+    }
+
+    /** The position is deleted after the exact translation, or after a rewind at another site to that offset. */
+    @ParameterizedTest
+    @CsvSource({"20, 80, 60", "10, 80, 70", "21, 80, 0", "20, 60, 40", "10, 15, 0"})
+    void dropsUpToATranslationThatOvertookAnIdleConsumer(long startOffset, long translatedOffset, int expectedCount) {
+        replacedOffsets.add(10L);
+        deletePosition(translatedOffset);
+
+        assertThat(countDropped(startOffset, 50) + countDropped(50, 100)).isEqualTo(expectedCount);
+    }
+
+    @Test
+    void continuesUpToATranslationThatOvertookADroppingConsumer() {
+        assertThat(countDropped(20, 50)).isEqualTo(30);
+        deletePosition(80);
+
+        assertThat(countDropped(50, 100)).isEqualTo(30);
+        assertThat(countDropped(20, 100)).as("after a seek").isZero();
+    }
+
+    @Test
+    void stopsDroppingAfterARewindThatIsNotTranslatedUnderTheConsumer() {
+        countDropped(20, 50);
+        deletePosition(20);
+        commitFetchPosition(50);
+
+        assertThat(countDropped(50, 100)).isZero();
+    }
+
+    /** A clamped translation is committed after its position is stored, and an exact one before that is deleted. */
+    @ParameterizedTest
+    @CsvSource({"40, 20, 60", "20, 80, 60", "20, 60, 40", "40, 30, 0"})
+    void dropsWhileATranslationIsInProgress(long storedOffset, long committedOffset, int expectedCount) {
+        replacedOffsets.add(20L);
+        positions = Map.of(PARTITION, new ClampedPosition(UNCLAMPED, storedOffset));
+        commit = new OffsetAndMetadata(committedOffset);
+
+        assertThat(countDropped(20, 100)).isEqualTo(expectedCount);
+    }
+
+    @Test
+    void returnsNoNextOffsetThatWouldRewindATranslation() {
+        assumeTrue(ProcessedRecordInterceptor.HAS_NEXT_OFFSETS);
+        deletePosition(80);
+        var interceptor = new ProcessedRecordInterceptor<String, String>(filter);
+
+        assertThat(interceptor.onConsume(fetchRecords(20, 50)).nextOffsets()).isEmpty();
+        assertThat(interceptor.onConsume(fetchRecords(50, 80)).nextOffsets())
+                .containsEntry(PARTITION, new OffsetAndMetadata(80));
+    }
+
+    private ConsumerRecords<String, String> fetchRecords(long startOffset, long endOffset) {
+        return new ConsumerRecords<>(
+                Map.of(PARTITION, List.copyOf(log.subMap(startOffset, endOffset).values())),
+                Map.of(PARTITION, new OffsetAndMetadata(endOffset)));
+    }
+
+    private void deletePosition(long translatedOffset) {
+        deletedPosition = Optional.of(positions.get(PARTITION));
+        positions = Map.of();
+        commit = new OffsetAndMetadata(translatedOffset);
+        nowNanos += ProcessedRecordFilter.REFRESH_INTERVAL.toNanos();
     }
 
     @Test
@@ -326,6 +391,11 @@ class ProcessedRecordFilterTest {
         @Override
         public NavigableSet<Long> getReplacedOffsets(TopicPartition partition) {
             return replacedOffsets;
+        }
+
+        @Override
+        public Optional<ClampedPosition> findDeletedPosition(TopicPartition partition) {
+            return deletedPosition;
         }
 
         @Override
