@@ -259,6 +259,68 @@ class FinalDeletionTest extends CommitScenario {
         assertPositions(200, 200, 200);
     }
 
+    /** Harbor's last commit arrives first, and the time at which its run ended only afterwards. */
+    @ParameterizedTest
+    @CsvSource({"250, false", "250, true", "950, false", "950, true"})
+    void deletionIsFinalDirectlyAfterAFormerSiteHasReturned(long formerOffset, boolean restartsWorkers) {
+        runAtBothSidesOfACut(formerOffset);
+        if (restartsWorkers) {
+            harbor.killWorkers();
+        }
+
+        endCutUntilEastImports(formerOffset);
+        deleteGroup(east);
+        mesh.advanceSeconds(20);
+
+        assertThat(east.fetchPosition(GROUP, ORIGIN)).isEqualTo(-1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deletionDirectlyAfterACutRetiresNoGroupThatRanLaterAtTheReturningSite(boolean keepsRunning) {
+        runAtBothSidesOfACut(250);
+        mesh.advanceSeconds(3);
+        harbor.commitPosition(GROUP, ORIGIN, 950);
+        mesh.advanceSeconds(keepsRunning ? 1 : 12);
+
+        endCutUntilEastImports(950);
+        deleteGroup(east);
+        if (keepsRunning) {
+            harbor.commitPosition(GROUP, ORIGIN, 950);
+        }
+        mesh.advanceSeconds(20);
+
+        assertPositions(950, 950, 950);
+    }
+
+    private void runAtBothSidesOfACut(long harborOffset) {
+        commitAndWait(harbor, 150);
+        mesh.isolateSite(harbor);
+        mesh.advanceSeconds(3);
+        harbor.commitPosition(GROUP, ORIGIN, harborOffset);
+        for (long offset = 300; offset <= 900; offset += 100) {
+            mesh.advanceSeconds(2);
+            east.commitPosition(GROUP, ORIGIN, offset);
+        }
+        mesh.advanceSeconds(1);
+    }
+
+    private void endCutUntilEastImports(long harborOffset) {
+        mesh.restoreAll();
+        for (int elapsedMs = 0; !hasImportedAtEast(harborOffset); elapsedMs++) {
+            assertThat(elapsedMs).isLessThan(20_000);
+            mesh.simulation.advanceTime(Duration.ofMillis(1));
+        }
+    }
+
+    private boolean hasImportedAtEast(long harborOffset) {
+        return getRunningShards(east).stream()
+                .flatMap(shard -> shard.state.getPositions(east.getPartition(ORIGIN)).stream())
+                .flatMap(position -> position.getCheckpoints().stream())
+                .anyMatch(checkpoint -> checkpoint.getSite().equals("harbor")
+                        && checkpoint.position().offset() == harborOffset);
+    }
+
     private void restartAtHarborAfterADeletion() {
         runConsumer(harbor, ORIGIN, 300);
         deleteGroup(harbor);

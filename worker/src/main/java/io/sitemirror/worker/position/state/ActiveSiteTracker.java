@@ -25,6 +25,14 @@ final class ActiveSiteTracker {
     /** A longer delay of a clock sample can make a deletion final after a slightly later run here, whose offsets then stay. */
     private static final long USUAL_MESSAGE_DELAY_MS = 1_000;
 
+    /** A returning site exports the end of a run within this time: it waits for {@link #MAX_CLOCK_ERROR_MS} at most. */
+    private static final long RUN_END_TIMEOUT_MS = MAX_CLOCK_ERROR_MS + 2 * MAX_IMPORT_DELAY_MS;
+
+    private final Map<String, Long> returnTimesMs = new HashMap<>();
+
+    /** The groups that last ran here unless a returning site's earlier run has outlasted that, and when that site returned. */
+    private final Map<GroupState, Long> unorderedGroups = new HashMap<>();
+
     private final Map<String, Long> clockOffsetsMs = new HashMap<>();
 
     /** The groups that may have run at another site without knowledge of their last commit here, and when that was found. */
@@ -38,6 +46,44 @@ final class ActiveSiteTracker {
 
     void setClockOffset(String site, long offsetMs) {
         clockOffsetsMs.put(site, offsetMs);
+    }
+
+    /** Records that the checkpoints of {@code site} arrive again. */
+    void recordReturn(String site) {
+        returnTimesMs.put(site, state.getCurrentTimeMillis());
+    }
+
+    /** Returns whether a deletion is final. If the group has gone on at a returning site, that site adopts its offset. */
+    boolean mayBeLastActiveSite(GroupState group) {
+        return group.isLastActiveSite() || unorderedGroups.containsKey(group);
+    }
+
+    /** Records a final deletion, as if it had preceded the checkpoints of a returning site. */
+    void recordFinalDeletion(GroupState group) {
+        if (!group.isLastActiveSite()) {
+            markLastActiveSite(group);
+        }
+    }
+
+    /** Returns whether {@code version} is a returning site's commit of a run that began before the last commit here. */
+    private boolean awaitsRunEnd(PositionState position, CheckpointVersion version) {
+        return version.kind() == CheckpointVersion.Kind.COMMIT
+                && version.details().lastCommitTimeMs() == 0
+                && state.getCurrentTimeMillis() - getReturnTimeMs(version.site()) < RUN_END_TIMEOUT_MS
+                && beganBefore(version, position.group.commitTimestampMs)
+                && !position.lacksRewind(version.lineage())
+                && !position.mergeVersions().isIndependent();
+    }
+
+    private long getReturnTimeMs(String site) {
+        return state.getSilenceStartMs(site) == Long.MAX_VALUE
+                ? returnTimesMs.getOrDefault(site, 0L)
+                : state.getCurrentTimeMillis();
+    }
+
+    private boolean beganBefore(CheckpointVersion commit, long localTimeMs) {
+        // The run counter is rounded down to seconds.
+        return isProbablyAfter(localTimeMs, toLocalTime(commit.site(), TimeUnit.SECONDS.toMillis(commit.getRun() + 1)));
     }
 
     /** Records an application's commit. The last ones of a rolling move do not take the group back. */
@@ -144,7 +190,13 @@ final class ActiveSiteTracker {
         }
         boolean newRun = previous == null || previous.version().getRun() != version.getRun();
         if (!endedEarlier && (previous == null || newRun || !previous.position().equals(checkpoint.position()))) {
+            boolean isUnordered = mayBeLastActiveSite(group) && awaitsRunEnd(position, version);
             addLaterSite(group, version.site());
+            if (isUnordered) {
+                unorderedGroups.put(group, getReturnTimeMs(version.site()));
+            }
+        } else if (!endedEarlier && version.details().lastCommitTimeMs() != 0) {
+            unorderedGroups.remove(group);
         }
         // Without a local commit, an advance cannot be a late one of the run that the local members continue.
         if (newRun || (!position.group.hasMovedAway() && position.isSubscribed() && !position.group.hasOwnCommit())) {
@@ -160,6 +212,7 @@ final class ActiveSiteTracker {
     }
 
     void setLastActiveSite(GroupState group, boolean isLast) {
+        unorderedGroups.remove(group);
         if (group.isLastActiveSite() != isLast) {
             group.setLastActiveSite(isLast);
             group.positions.values().forEach(state::requestStore);
@@ -191,6 +244,7 @@ final class ActiveSiteTracker {
     /** Tells the other sites when each group stopped here that one of them may have run without knowing that. */
     void exportLastCommitTimes() {
         long nowMs = state.getCurrentTimeMillis();
+        unorderedGroups.values().removeIf(returnTimeMs -> nowMs - returnTimeMs >= RUN_END_TIMEOUT_MS);
         for (var entries = concurrentGroups.entrySet().iterator(); entries.hasNext(); ) {
             Map.Entry<GroupState, Long> entry = entries.next();
             GroupState group = entry.getKey();
@@ -263,10 +317,7 @@ final class ActiveSiteTracker {
         MirrorScope.Topic topic = state.getScope().topics().get(position.partition.topic());
         if (own == null
                 || own.version().kind() != CheckpointVersion.Kind.RETIRED
-                // The run counter is rounded down to seconds.
-                || !isProbablyAfter(
-                        own.version().details().lastCommitTimeMs(),
-                        toLocalTime(commit.site(), TimeUnit.SECONDS.toMillis(commit.getRun() + 1)))
+                || !beganBefore(commit, own.version().details().lastCommitTimeMs())
                 || topic == null
                 || !topic.originId().equals(own.position().topicId())
                 || commit.declaresConflict()

@@ -531,6 +531,9 @@ public final class ShardState {
                 || position.isTranslationDeleted()
                 || isRemovedWithOwnCommits(position);
         Checkpoint last = deleted ? findFinalCheckpoint(position) : null;
+        if (last != null) {
+            activeSites.recordFinalDeletion(position.group);
+        }
         if (last != null
                 && position.getCheckpoints().stream()
                         .anyMatch(other -> !other.getSite().equals(scope.site()))) {
@@ -566,8 +569,8 @@ public final class ShardState {
     }
 
     /** Returns the current commit or seed if the group last ran at this site; otherwise null. */
-    private static @Nullable Checkpoint findFinalCheckpoint(PositionState position) {
-        if (!position.group.isLastActiveSite()) {
+    private @Nullable Checkpoint findFinalCheckpoint(PositionState position) {
+        if (!activeSites.mayBeLastActiveSite(position.group)) {
             return null;
         }
         MergeResult merge = position.mergeVersions();
@@ -812,7 +815,9 @@ public final class ShardState {
     /** Records for how long no checkpoints of {@code site} have been imported, or null if they arrive. */
     public void setSilence(String site, @Nullable Long silenceMs) {
         if (silenceMs == null) {
-            silenceStartsMs.remove(site);
+            if (silenceStartsMs.remove(site) != null) {
+                activeSites.recordReturn(site);
+            }
         } else if (!silenceStartsMs.containsKey(site)) {
             long startMs = clock.getCurrentTimeMillis() - silenceMs;
             silenceStartsMs.put(site, startMs);
