@@ -18,7 +18,10 @@ The next owner resumed after the lost records, and reported nothing.
 An idle copy that retention has emptied is in the last row after each restart of its whole site. It is therefore not reported if the log ends where the syncs do, and no producer state is younger than the origin's retention.
 Entries that replaced lost records would then be that old, and the origin would have deleted those records too; or the entries have left no state, see below.
 
-**Test.** `HiddenTruncationTest` runs the production sink and syncs. Five of its seven cases failed without the fix, including the one that requires, in 1,000 histories, that a missing record is reported.
+**Regression.** An independent test got that needless incident from clean restarts. A broker that restarts with an empty log has no producer state, so the takeover writes several markers, and it took its own first one for a young entry.
+It now uses the states from before that marker (`reportsNothingForAnIdleCopyThatRetentionHasEmptied`).
+
+**Test.** `HiddenTruncationTest` runs the production sink and syncs. Five cases failed without the fix, including the one that requires, in 1,000 histories, that a missing record is reported.
 On real processes, a copy lost three batches, an application wrote three records, and `DeleteRecords` emptied it while no worker ran. The three were missing without an incident before the fix, and copied again after it.
 
 **Cost.** No request. A repair also reports `origin_unverified`, because the copy has no record left to compare. A copy that is emptied by `DeleteRecords` after a takeover, and changes its leader cleanly while it has no owner, can be reported needlessly.
@@ -36,4 +39,4 @@ The first history reaches the same producer epoch if one owner obtained an epoch
 Storing the sequence before each fence would separate them, but no takeover could then proceed while the syncs are unavailable.
 `HiddenTruncationTest.reportsTheCopyIfAFenceHasReplacedTheProducerState` and `OffsetSyncScenarioTest.resumesAtATruncationThatADeletionHasHidden` are expected to fail.
 
-The loss stays unreported only if exactly as many entries replaced the lost ones, and none has a producer state: the copy had no owner for `producer.id.expiration.ms`, or an application without idempotence wrote them.
+The loss stays unreported only if exactly as many entries replaced the lost ones, and none has a producer state: the copy had no owner for `producer.id.expiration.ms` or until its broker restarted, or an application without idempotence wrote them.

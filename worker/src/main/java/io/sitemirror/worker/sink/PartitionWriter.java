@@ -310,7 +310,7 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
         openCopy = new OpenCopy(new FencedLog(scope, fence, startNanos, problems, this), recorder, lastRecord);
         misplacedOffset = -1;
         reportDuplicates(fence, recorder);
-        reportDeletedEpochEnd(fence, recorder.getDeletedEpochEnd());
+        reportDeletedEpochEnd(recorder.getDeletedEpochEnd());
         fence.recordLastRecord(recorder);
         // At an unchanged position, the record that failed is still the next one.
         if (queue.seekTo(recorder.getResumePosition(), lastRecord)) {
@@ -413,7 +413,7 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
     }
 
     /** The leader of an idle copy that retention has emptied changes without an incident. */
-    private void reportDeletedEpochEnd(FenceScan.Result fence, @Nullable DeletedEpochEnd end) {
+    private void reportDeletedEpochEnd(@Nullable DeletedEpochEnd end) {
         if (end == null) {
             return;
         }
@@ -422,7 +422,8 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
         }
         if (!end.verified()
                 && (end.endMoved()
-                        || fence.hasEntryAfter(context.scheduler().getCurrentTimeMillis() - settings.retentionMs()))) {
+                        || requireNonNull(takeover)
+                                .hasEntryAfter(context.scheduler().getCurrentTimeMillis() - settings.retentionMs()))) {
             problems.reportUnverifiedCopy(end.validEndOffset());
         }
     }

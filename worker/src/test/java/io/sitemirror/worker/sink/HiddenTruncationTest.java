@@ -10,6 +10,7 @@ import io.sitemirror.worker.status.ProblemRegistry;
 import io.sitemirror.worker.testing.Seeds;
 import io.sitemirror.worker.testing.SimulatedLog;
 import io.sitemirror.worker.testing.SimulatedProcess;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
@@ -17,6 +18,7 @@ import java.util.function.Consumer;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The production sink and offset syncs take over a copy whose stored leader epoch is deleted. The origin retains 60 s. */
@@ -65,12 +67,18 @@ class HiddenTruncationTest {
         assertThat(history.getProblemKinds()).isEmpty();
     }
 
-    @Test
-    void reportsNothingForAnIdleCopyThatRetentionHasEmptied() {
-        History history = new History(FENCE);
+    /** Without a producer state, a takeover writes several markers. */
+    @ParameterizedTest
+    @CsvSource({"1, false", "1, true", "2, false", "2, true"})
+    void reportsNothingForAnIdleCopyThatRetentionHasEmptied(int shardCount, boolean statesExpire) {
+        History history = new History(shardCount);
+        if (statesExpire) {
+            history.fixture.cluster.setProducerExpiration(Duration.ofSeconds(60));
+        }
         for (int restart = 0; restart < 3; restart++) {
             history.runOwner();
             history.fixture.advanceMillis(61_000);
+            history.fixture.cluster.expireProducers();
             history.copy.electLeader();
             history.deleteCopy();
         }

@@ -72,11 +72,6 @@ public final class FenceScan extends LogScan {
                     && lastRecord.coordinates().getNextPosition().equals(resumePosition);
         }
 
-        /** Returns whether a producer wrote its last entry before the fence after {@code timestampMs}. */
-        public boolean hasEntryAfter(long timestampMs) {
-            return plan.producerStates().values().stream().anyMatch(state -> state.lastTimestamp() > timestampMs);
-        }
-
         /** Passes the last copied record, if it is known, to {@code recorder}. */
         public void recordLastRecord(PartitionRecorder recorder) {
             if (unstoredRecords != null

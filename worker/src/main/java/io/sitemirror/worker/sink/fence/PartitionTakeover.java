@@ -3,10 +3,12 @@ package io.sitemirror.worker.sink.fence;
 import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
+import io.sitemirror.worker.kafka.fetch.ProducerState;
 import io.sitemirror.worker.offsetsync.PartitionRecorder;
 import io.sitemirror.worker.offsetsync.SyncRecorder.DeletedRecord;
 import io.sitemirror.worker.runtime.Cancellable;
 import java.time.Duration;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.apache.kafka.common.errors.OffsetOutOfRangeException;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +42,11 @@ public final class PartitionTakeover implements Cancellable {
     private boolean claimsAsStalled;
     private boolean predecessorUnfenced;
     private int fenceLeaderEpoch;
+
+    /** The states before this takeover's first marker in {@link #statesLeaderEpoch}. Each marker changes them. */
+    private Map<Long, ProducerState> initialStates = Map.of();
+
+    private int statesLeaderEpoch = Integer.MIN_VALUE;
     private boolean scanned;
     private boolean recovered;
 
@@ -60,6 +67,11 @@ public final class PartitionTakeover implements Cancellable {
     /** Returns whether the partition has the marker of the session's own epoch. */
     public boolean isFenced() {
         return scanned && !claims;
+    }
+
+    /** Returns whether a producer's last entry before this takeover is later than {@code timestampMs}. */
+    public boolean hasEntryAfter(long timestampMs) {
+        return initialStates.values().stream().anyMatch(state -> state.lastTimestamp() > timestampMs);
     }
 
     /** Returns whether another takeover must replace this one. */
@@ -135,6 +147,10 @@ public final class PartitionTakeover implements Cancellable {
 
     private FenceScan startScan(FencePlan plan) {
         primary = plan.primary();
+        if (statesLeaderEpoch != scope.appender().getLeaderEpoch()) {
+            statesLeaderEpoch = scope.appender().getLeaderEpoch();
+            initialStates = plan.producerStates();
+        }
         return new FenceScan(scope, plan, misplacedOffset, adoptedEndOffset, predecessorUnfenced, this::onScanned);
     }
 
@@ -191,7 +207,7 @@ public final class PartitionTakeover implements Cancellable {
                         end.leaderEpoch(),
                         fence.tail().getCopiedEndOffset(),
                         deletedRecord,
-                        fence.plan().producerStates(),
+                        initialStates,
                         scope.boundary().guardCallback(recorder -> {
                             recovered = true;
                             listener.onRecovered(scope, fence, startNanos, recorder);
