@@ -2,6 +2,7 @@ package io.sitemirror.worker.position;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sitemirror.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -60,5 +61,26 @@ class InexactRunTest extends CommitScenario {
         assertThat(commands.runFailover(harbor, GROUP, Duration.ofSeconds(15)))
                 .as("group is ready after North's run has continued")
                 .isTrue();
+    }
+
+    @Test
+    void failoverIsNotReadyDirectlyAfterBothRunsHaveEnded() {
+        east.joinGroup(GROUP, SimulatedMesh.SITE_NAMES);
+        List.of("east", "harbor").forEach(origin -> east.commitPosition(GROUP, origin, 1_000));
+        commitAndWait(east, 105);
+        north.joinGroup(GROUP, SimulatedMesh.SITE_NAMES);
+        commitAndWait(north, 110);
+        north.leaveGroup(GROUP);
+        east.commitsBeyondEndKeepPosition = true;
+        east.setEndOffset(ORIGIN, 500);
+        commitAndWait(east, 900);
+        east.leaveGroup(GROUP);
+
+        boolean ready = new SimulatedCommands(mesh, report -> {}).runFailover(harbor, GROUP, Duration.ofSeconds(15));
+
+        KnownBug.expectFailure(
+                "inexact-run-hidden-by-earlier-commit",
+                "group is ready",
+                () -> assertThat(ready).as("group is ready").isFalse());
     }
 }
