@@ -22,6 +22,6 @@
 
 **Rejected.** Comparing with the start of the exact run, whose end is usually unknown. It passed the test, but after a rolling move from an inexact commit, every answer would be `inexact` until the next move.
 
-**Cost.** One more version per such position. For up to 8 s after the exact run's last commit, its end is not exported, and the former answer remains.
+**Cost.** One more version per such position. For up to 8 s after the exact run's last commit, its end is not exported, and the former answer remains. That stays open, and `failoverIsNotReadyDirectlyAfterBothRunsHaveEnded` is expected to fail.
 
 **Test.** `InexactRunTest.failoverIsNotReadyIfItsRunOutlastedALaterOne` failed before.

@@ -68,6 +68,9 @@ A site that has not heard of the rewind still raises the offset by advancing whi
 **A regression.** A site that had lost only its state took its returned override for such a rewind, and its running group froze. The simulation found that; `lostOverrideDoesNotHoldBackTheRunningGroup` failed before.
 An override is now exempt unless the site has restarted. After a restart it is still held, because a real rewind can have the same version.
 
+**Failed attempt.** With the exemption after a restart too, `LostStateTailTest.lostOverrideDoesNotHoldBackTheRunningGroupAfterARestart` passed, and `restoredSiteRegainsARewindThatResemblesAnOverride` skipped 500 rewound records.
+It was undone, and the first test is expected to fail. A mark for overrides in the checkpoint's format would tell them apart, and was not built.
+
 ## What remains
 
 | History | Result | Twin |

@@ -25,4 +25,4 @@ At fb9c3faa, `failover` refused an exact move in 13 of 100,000 seeds:
 |---|---|---|
 | `conflict resolved` | 5580, 9653, 29104, 35526, 56630, 91714, 96244 | [Two first starts](bug-ambiguous-histories.md), in the six that were read |
 | `would skip` | 14625, 19650, 40490, 57021 | All follow a deleted copy. The group probably last ran while that copy was absent, so its pattern looks like a plain subscription. |
-| `checkpoint pending` until the timeout | 13171, 17675 | Not traced, and without a scripted test. In 17675 the target's age rises from 41 s on; in 13171 it is low. |
+| `checkpoint pending` until the timeout | 13171, 17675 | Fixed since: [endless exports](bug-start-id-oscillates.md), and [a lost wake-up](bug-commit-conversion-never-resumes.md) |

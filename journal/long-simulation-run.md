@@ -48,3 +48,30 @@ A simulation used to stop at its first failing seed, which hid four more in tran
 
 The first guess for seed 7467 was that it showed the known cost of protecting slow consumers ([position-skips.md](position-skips.md)).
 That cost remains, but this history could be told apart.
+
+## Skips, lost rewinds and false successes of positions at `238b0221`
+
+These seeds of 100,000 had not been traced. Each was run again on that commit, with every version of its checkpoints printed.
+
+| Oracle | Seed | Cause | State |
+|---|---|---|---|
+| `NO_SKIP_AT_LATEST` | 75540 | A subscription was compacted unread, and a similar topic appeared | [Fixed](bug-compacted-subscription-misses-new-topic.md) |
+| | 72902 | The group's site went dark 0.3 s after its first commit, which had reached only one site. That was cut off 2.3 s later. | [Unavoidable](bug-ambiguous-histories.md) |
+| `REWIND_KEPT` | 89919 | A member started without an offset, and inherited a rewind that it never fetched | [Fixed](bug-rewind-under-member-without-offset.md) |
+| | 69002, 17054 | A forward reset within 7 s of a commit without a leader epoch counted as an advance | [Fixed](bug-forward-correction-of-assign-group.md) |
+| | 60018 | The rewind was exported 0.4 s late, because a takeover waited for its state partition | [Open](bug-rewind-waits-for-state-partition.md) |
+| | 14023 | A rewind arrived between the start and the first commit of an `assign()` consumer. It was raised to the offset at which that had started, so the oracle's exemption for unread translations did not apply. | [Unavoidable](bug-ambiguous-histories.md) |
+| `FAILOVER_SUCCESS` | 47444 | A run with a stale leader epoch outlasted a later, exact one | [Fixed](bug-inexact-run-hidden-by-earlier-commit.md), except for 8 s |
+| | 80610, 44775 | A client started at `latest` and never committed in a partition, so its seed is the log start. It gets records that are older than the group, and skips none. | Documented, with `groups.latest`. No worker can see such a start. |
+
+The other three false successes follow the lost rewinds 89919, 69002 and 17054. No oracle was changed.
+
+Lost rewinds had risen from 1 to 5 since `fb9c3faa`, so a regression was suspected. None of the five traces involves the recovery or the gaps that changed in between.
+The histories were not run on `fb9c3faa`, where the seeds differ.
+
+| Earlier seed | Commit | Cause | State |
+|---|---|---|---|
+| 17675 | `fb9c3faa` | A lost wake-up held a commit, and with it its shard's age | [Fixed](bug-commit-conversion-never-resumes.md) |
+| 13171 | `fb9c3faa` | An origin exported its peers' versions of one run in turn | [Fixed](bug-start-id-oscillates.md) |
+| 35462 | `fb9c3faa` | A takeover lost the unclamped value of a site's own checkpoint | [Fixed](bug-takeover-in-refill-lowers-position.md) |
+| 4973 | `fe3c3ba0^` | A returned override was taken for a lost rewind | Fixed in `fe3c3ba0`, and [open after a restart](bug-lost-site-state.md) |
