@@ -7,7 +7,7 @@ The next owner resumed after the lost records, and reported nothing.
 
 **Cause.** Kafka deletes the ends of old leader epochs with their records, and then answers the log start as such an end. `MapRecovery` took that upper bound for the end.
 
-**Fix.** If the stored epoch ends at the log start, `DeletedEpochEnd` compares the stored sequence with the leader's producer state, which outlives deleted records and is rebuilt by a truncation.
+**Fix.** If the stored epoch ends at the log start, `DeletedEpochCheck` compares the stored sequence with the leader's producer state, which outlives deleted records and is rebuilt by a truncation.
 
 | State of the stored producer ID and epoch | Result |
 |---|---|

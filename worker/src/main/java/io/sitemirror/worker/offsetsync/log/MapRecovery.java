@@ -125,7 +125,7 @@ public final class MapRecovery implements Cancellable {
     /** An {@code epochEndOffset} at the log start is only an upper bound. */
     private long findValidEnd(OffsetMap storedMap, long logStartOffset, long epochEndOffset) {
         if (producerStates != null && logStartOffset > 0 && epochEndOffset <= logStartOffset) {
-            deletedEpochEnd = DeletedEpochEnd.find(storedMap, epochEndOffset, producerStates);
+            deletedEpochEnd = DeletedEpochCheck.findEnd(storedMap, epochEndOffset, producerStates);
         }
         return deletedEpochEnd != null && deletedEpochEnd.hasLostRecords()
                 ? deletedEpochEnd.validEndOffset()
