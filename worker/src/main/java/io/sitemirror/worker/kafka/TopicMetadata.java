@@ -9,10 +9,14 @@ import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.ObjIntConsumer;
 import org.apache.kafka.clients.Metadata;
+import org.apache.kafka.common.Cluster;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.InvalidMetadataException;
+import org.apache.kafka.common.errors.NetworkException;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.internals.ClusterResourceListeners;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -20,6 +24,7 @@ import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.requests.MetadataResponse.PartitionMetadata;
 import org.apache.kafka.common.utils.internals.LogContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Cached brokers and partition leaders for the topics that one event loop uses. It never auto-creates a topic.
@@ -63,6 +68,15 @@ public final class TopicMetadata extends Metadata {
     public void removeTopic(String topic) {
         topics.remove(topic);
         maxEpochs.removeTopic(topic);
+    }
+
+    /** Returns why the metadata cannot show whether {@code topic} exists, or null. NetworkClient discards it when all brokers fail. */
+    public @Nullable KafkaException findAccessError(String topic) {
+        Cluster cluster = fetch();
+        if (cluster.isBootstrapConfigured()) {
+            return new NetworkException("No broker answers metadata requests");
+        }
+        return cluster.unauthorizedTopics().contains(topic) ? new TopicAuthorizationException(Set.of(topic)) : null;
     }
 
     /** Sets the receiver of a partition whose leader epoch has decreased, and of its maximum. It must not send requests. */

@@ -12,7 +12,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.common.IsolationLevel;
@@ -23,7 +22,6 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.errors.KafkaStorageException;
 import org.apache.kafka.common.errors.RetriableException;
-import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.UnknownTopicIdException;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.jspecify.annotations.Nullable;
@@ -200,8 +198,9 @@ final class FetchContext {
     }
 
     private @Nullable KafkaException findTopicError(String topic, Uuid expectedId) {
-        if (metadata.fetch().unauthorizedTopics().contains(topic)) {
-            return new TopicAuthorizationException(Set.of(topic));
+        KafkaException accessError = metadata.findAccessError(topic);
+        if (accessError != null) {
+            return accessError;
         }
         Uuid currentId = findTopicId(topic);
         if (currentId.equals(Uuid.ZERO_UUID)) {

@@ -11,14 +11,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.NotEnoughReplicasException;
 import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
-import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.UnknownTopicIdException;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.jspecify.annotations.Nullable;
@@ -144,8 +142,9 @@ public final class BrokerProduceClient implements ProduceClient {
             refreshState();
             MetadataResponse.PartitionMetadata state = cachedState;
             if (state == null) {
-                return metadata.fetch().unauthorizedTopics().contains(partition.topic())
-                        ? new TopicAuthorizationException(Set.of(partition.topic()))
+                KafkaException accessError = metadata.findAccessError(partition.topic());
+                return accessError != null
+                        ? accessError
                         : new UnknownTopicIdException(
                                 "The metadata has no such partition with topic ID " + partition.topicId() + ".");
             }
