@@ -250,6 +250,9 @@ final class GroupInspector {
             conflictSites.addAll(position.getConflictSites());
             if (state == TranslationState.NO_PARTITION) {
                 firstMissingPartitions.merge(position.partition.topic(), position.partition.partition(), Math::min);
+                if (isClampedToCopyEnd(position, summary)) {
+                    summary.setFinalClampCount(summary.getFinalClampCount() + 1);
+                }
             } else if (state == TranslationState.CLAMPED) {
                 summary.setMissingRecordCount(summary.getMissingRecordCount() + described.getMissingRecordCount());
                 clampedTopics.add(position.partition.topic());
@@ -286,6 +289,19 @@ final class GroupInspector {
                 .addAllMissingTopics(firstMissingPartitions.keySet())
                 .putAllFirstMissingPartitions(firstMissingPartitions)
                 .build();
+    }
+
+    /** An unvalidated translation has the same state, but is below the copy's end. */
+    private boolean isClampedToCopyEnd(PositionState position, GroupSummary.Builder summary) {
+        Checkpoint checkpoint = position.findCheckpoint(position.getSource());
+        return checkpoint != null
+                && position.getTranslationState() == TranslationState.CLAMPED
+                && scope.includesPartition(position.partition)
+                && resolveLookup(
+                        Optional.ofNullable(offsets.toLocal(position.partition, checkpoint.position()))
+                                .map(local -> local.kind() == LocalPosition.Kind.CLAMPED
+                                        && local.offset() == position.getCommittedOffset()),
+                        summary);
     }
 
     /** No other site describes a group of which it exports nothing to this one. */

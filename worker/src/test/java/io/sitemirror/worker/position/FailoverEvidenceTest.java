@@ -112,6 +112,42 @@ class FailoverEvidenceTest extends PositionScenario {
         assertThat(runFailover(harbor, null).state()).isEqualTo(expected);
     }
 
+    @ParameterizedTest
+    @CsvSource({"700, WOULD_SKIP", "1000, READY"})
+    void onlyPositionOfAGroupCanBeAtTheEndOfAShorterCopyOfADeletedTopic(long position, State expected) {
+        east.setEndOffset(ORIGIN, 1_000);
+        harbor.setEndOffset(ORIGIN, 500);
+        east.commitPosition(READER, ORIGIN, position);
+        mesh.advanceSeconds(10);
+        deleteOrigin(north, "orders");
+
+        FailoverReport.Group group = runFailover(harbor, null);
+
+        assertThat(group.state()).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {200, 700})
+    void skipsAreUnknownIfAThirdSiteMayHoldMoreRecordsOfARemovedSource(long position) {
+        north.setEndOffset("east", 1_000);
+        harbor.setEndOffset("east", 500);
+        east.commitPosition(READER, "east", position);
+        mesh.advanceSeconds(10);
+        east.stopSite();
+        deleteOrigin(east, "orders");
+        mesh.config.set(TestConfigs.parse("""
+                sites:
+                  north: {bootstrap.servers: "127.0.0.1:3", workers: ["127.0.0.1:13"]}
+                  harbor: {bootstrap.servers: "127.0.0.1:1", workers: ["127.0.0.1:11"]}
+                tls: {enabled: false}
+                """));
+
+        FailoverReport.Group group = runFailover(harbor, null);
+
+        assertThat(group.state()).isEqualTo(State.INEXACT);
+        assertThat(group.skippedRecordCount()).isNull();
+    }
+
     @Test
     void waitsUntilTheTargetKnowsThatAnUnfinishedTopicIsDeleted() {
         runReader(east, 400);

@@ -124,6 +124,9 @@ record SimulatedCommands(AbstractMesh<?> mesh, Consumer<FailoverReport> onReport
         Map<AbstractSite, PositionsResponse.Builder> responses = new LinkedHashMap<>();
         Set<Connection> pending = new LinkedHashSet<>();
         for (AbstractSite site : request.hasGroup() ? List.of(local) : mesh.sites) {
+            if (!mesh.config.get().sites().containsKey(site.name)) {
+                continue;
+            }
             responses.put(site, PositionsResponse.newBuilder());
             for (AbstractSite.Worker worker : site.workers) {
                 Connection[] connection = new Connection[1];

@@ -211,7 +211,15 @@ public record FailoverAssessment(
                                                 > local.getFirstMissingPartitionsOrDefault(topic, 0)))
                 .toList();
         GroupSummary.Builder result = local.toBuilder().clearMissingTopics().addAllMissingTopics(awaitedTopics);
-        return awaitedTopics.isEmpty() ? result.removePositionCounts(TranslationState.NO_PARTITION.name()) : result;
+        if (!awaitedTopics.isEmpty()) {
+            return result;
+        }
+        if (local.getFinalClampCount() > 0) {
+            result.putPositionCounts(
+                    TranslationState.EXACT.name(),
+                    countPositions(local, TranslationState.EXACT) + local.getFinalClampCount());
+        }
+        return result.removePositionCounts(TranslationState.NO_PARTITION.name());
     }
 
     /** Returns whether every source confirms that a group of excluded topics has not continued in their copies. */
@@ -354,7 +362,12 @@ public record FailoverAssessment(
         return unknown ? null : local.getMissingRecordCount();
     }
 
-    private static @Nullable Long countSkippedRecords(
+    /** No site describes the positions of a removed site, so a third one may hold a longer copy of a topic that has ended. */
+    private boolean mayHaveLongerCopyElsewhere(GroupSummary local) {
+        return local.getFinalCopyEndsCount() > 0 && !response.getSitesList().containsAll(local.getSourcesList());
+    }
+
+    private @Nullable Long countSkippedRecords(
             FailoverReport.State state, GroupSummary local, List<GroupSummary> remotes) {
         boolean unknown = state == FailoverReport.State.SHARE_GROUP
                 || state == FailoverReport.State.NO_POSITION
@@ -368,6 +381,7 @@ public record FailoverAssessment(
                 || local.getBelowLogStart()
                 || local.getLookupPending()
                 || missesTopics(local, remotes)
+                || mayHaveLongerCopyElsewhere(local)
                 || remotes.stream().anyMatch(remote -> remote.getUnverifiedTopicsCount() > 0)
                 || local.getPositionCountsCount() == 0
                 || local.getWithheldPositionCount() > 0
