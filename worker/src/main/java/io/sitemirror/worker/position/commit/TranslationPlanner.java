@@ -243,8 +243,13 @@ public final class TranslationPlanner {
         MergeResult merge = position.mergeVersions();
         boolean isAbsent = position.getCommittedOffset() == PositionState.NO_OFFSET;
         if (hasLostSource(position, merge) && !isAbsent && activity.isOffsetInUse(position)) {
-            state.adoptCommittedOffset(position);
-            merge = position.mergeVersions();
+            if (activity.mayHaveOnlyDeadMembers(position, state.restarts.findLastRemoteActivityMs(merge))
+                    && state.restarts.hasCommittedElsewhere(position.group)) {
+                deferredPositions.add(position);
+            } else {
+                state.adoptCommittedOffset(position);
+                merge = position.mergeVersions();
+            }
         }
         if (RetiredProgress.keepProgress(state, position, merge)) {
             merge = position.mergeVersions();

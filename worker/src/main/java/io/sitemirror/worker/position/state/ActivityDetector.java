@@ -55,6 +55,20 @@ public final class ActivityDetector {
                         && position.group.hasOffsetOfLocalRun());
     }
 
+    /**
+     * Returns whether the members have been silent since the group ran at another site at {@code remoteTimeMs}, and the
+     * coordinator may yet remove them as dead.
+     */
+    public boolean mayHaveOnlyDeadMembers(PositionState position, long remoteTimeMs) {
+        GroupState group = position.group;
+        return hasMembers(position)
+                && !group.isLastActiveSite()
+                && position.getOpenCommitCount() == 0
+                && group.commitTimestampMs < remoteTimeMs
+                && !position.getHistory().hasRecentCommit(clock.getCurrentTimeMillis())
+                && isWithinSessionTimeout(group, remoteTimeMs);
+    }
+
     /** An active group still gets a position that it lacks, because a restart without one would skip records. */
     public boolean isProtected(PositionState position, CheckpointVersion.Kind kind) {
         boolean fillsGap = position.getCommittedOffset() == PositionState.NO_OFFSET
@@ -84,13 +98,13 @@ public final class ActivityDetector {
     private boolean isPresumedDead(PositionState position) {
         return position.group.leaderEpoch < minMemberLeaderEpoch
                 && (position.group.hasMovedAway() || position.isDisplaced())
-                && isWithinSessionTimeoutOfRestart(position.group);
+                && isWithinSessionTimeout(position.group, restartTimeMs);
     }
 
-    private boolean isWithinSessionTimeoutOfRestart(GroupState group) {
+    private boolean isWithinSessionTimeout(GroupState group, long startTimeMs) {
         Subscription classic = group.subscriptions.get(GroupRecord.SubscriptionChange.CLASSIC_KEY);
         long sessionTimeoutMs = Math.max(DEFAULT_SESSION_TIMEOUT_MS, classic == null ? 0 : classic.sessionTimeoutMs());
-        return restartTimeMs != 0
-                && Math.abs(clock.getCurrentTimeMillis() - restartTimeMs) < sessionTimeoutMs + MEMBER_REMOVAL_MARGIN_MS;
+        return startTimeMs != 0
+                && Math.abs(clock.getCurrentTimeMillis() - startTimeMs) < sessionTimeoutMs + MEMBER_REMOVAL_MARGIN_MS;
     }
 }

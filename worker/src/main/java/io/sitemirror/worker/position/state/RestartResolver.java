@@ -58,6 +58,34 @@ public final class RestartResolver {
                                 version.site().equals(state.getScope().site()));
     }
 
+    /** Returns the local time of the latest start or last commit that another site's winner shows, or 0. */
+    public long findLastRemoteActivityMs(MergeResult merge) {
+        return merge.winners().stream()
+                .filter(winner -> !winner.site().equals(state.getScope().site()))
+                .mapToLong(winner -> state.activeSites.toLocalTime(
+                        winner.site(),
+                        Math.max(
+                                TimeUnit.SECONDS.toMillis(winner.getRun()),
+                                winner.details().lastCommitTimeMs())))
+                .max()
+                .orElse(0);
+    }
+
+    /** Returns whether another site's current checkpoint has a position of its own. A run without commits only repeats one. */
+    public boolean hasCommittedElsewhere(GroupState group) {
+        return group.positions.values().stream().anyMatch(position -> {
+            MergeResult merge = position.mergeVersions();
+            List<Checkpoint> checkpoints = position.getCheckpoints();
+            return checkpoints.stream()
+                    .filter(remote -> !remote.getSite().equals(state.getScope().site())
+                            && !remote.version().passive()
+                            && merge.includesSite(remote.getSite()))
+                    .anyMatch(remote -> checkpoints.stream()
+                            .noneMatch(other ->
+                                    !other.equals(remote) && other.position().equals(remote.position())));
+        });
+    }
+
     /** Records that the committed offset is about to be removed. A deletion during a conflict withdraws from it instead. */
     void recordRemoval(PositionState position) {
         Lineage lineage = position.getLineage();
