@@ -114,21 +114,23 @@ class RaisedStartTest {
                 .isEqualTo(50);
     }
 
-    @Test
-    void deletionOfExpiredRecordsDirectlyAfterEachCommitHoldsNoSite() {
+    /** The slower consumer falls behind the ranges that the offset map retains. */
+    @ParameterizedTest
+    @CsvSource({"1", "4"})
+    void deletionOfExpiredRecordsDirectlyAfterEachCommitHoldsNoSite(int recordsPerCommit) {
         mesh.getSite("north").topicConfigs = Map.of(TopicConfig.RETENTION_MS_CONFIG, "20000");
         addSecondPartition();
         commitAndWait("harbor", 10);
         joinGroup("harbor");
         NumberedLog log = mesh.getSite("harbor").findLog(PARTITION);
 
-        for (int index = 20; index <= 60; index += 4) {
+        for (int index = 20; index <= 60; index += recordsPerCommit) {
             commitIndex("harbor", index);
             log.log.deleteRecordsBefore(log.toOffset(index));
             mesh.simulation.advanceTime(Duration.ofMillis(10_450));
-        }
 
-        assertThat(fetchIndex("north")).isEqualTo(60);
+            assertThat(fetchIndex("north")).isEqualTo(index);
+        }
     }
 
     @Test

@@ -73,7 +73,8 @@ class SlowReplicationTest extends PositionScenario {
             }
         }
 
-        assertThat(maxAgeSeconds).isBetween(1L, 9L);
+        // With a third of the groups per transaction, the age is 9 s.
+        assertThat(maxAgeSeconds).isBetween(1L, 7L);
     }
 
     /** Lets each group commit at North every 5 s for 20 s, and returns the highest age at East. */
