@@ -14,7 +14,7 @@ Each row has a twin that leaves the same records in `__consumer_offsets` and nee
 | Unread commits are compacted while a site has no worker, and the group moves on | All sites return to the remaining commit | Those commits included a rewind | The twin would skip its replay. [A fix](bug-false-rewinds.md) was built and undone. |
 | A group's first commits are made at two sites before either is translated | A conflict, and repeats until it is resolved | Two independent applications | The twin would skip records |
 | A site fails before a new group's first checkpoint has left it | No position, so `latest` skips | A group that never existed | No other site has any record of the group |
-| That checkpoint reached one site, which is cut off before [the relay](checkpoint-relay.md) starts (seed 72902 at 238b0221) | The same at the third site | The same | No reachable site has the checkpoint. An earlier relay would only shorten the 6 s, and send every first checkpoint twice. |
+| That checkpoint reached one site, which is cut off before [the relay](checkpoint-relay.md) starts (seed 72902 at 238b0221) | The same at the third site | The same | No reachable site has the checkpoint. An immediate relay would shorten the 6 s to one hop, and send every first checkpoint twice. It was not built, so this row is listed as an open bug. |
 
 ## Reports
 

@@ -56,7 +56,7 @@ These seeds of 100,000 had not been traced. Each was run again on that commit, w
 | Oracle | Seed | Cause | State |
 |---|---|---|---|
 | `NO_SKIP_AT_LATEST` | 75540 | A subscription was compacted unread, and a similar topic appeared | [Fixed](bug-compacted-subscription-misses-new-topic.md) |
-| | 72902 | The group's site went dark 0.3 s after its first commit, which had reached only one site. That was cut off 2.3 s later. | [Unavoidable](bug-ambiguous-histories.md) |
+| | 72902 | The group's site went dark 0.3 s after its first commit, which had reached only one site. That was cut off 2.3 s later. | [Open](bug-ambiguous-histories.md) |
 | `REWIND_KEPT` | 89919 | A member started without an offset, and inherited a rewind that it never fetched | [Fixed](bug-rewind-under-member-without-offset.md) |
 | | 69002, 17054 | A forward reset within 7 s of a commit without a leader epoch counted as an advance | [Fixed](bug-forward-correction-of-assign-group.md) |
 | | 60018 | The rewind was exported 0.4 s late, because a takeover waited for its state partition | [Open](bug-rewind-waits-for-state-partition.md) |
