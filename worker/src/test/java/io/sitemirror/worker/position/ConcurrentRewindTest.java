@@ -23,6 +23,18 @@ class ConcurrentRewindTest extends CommitScenario {
         assertPositions(400, 400, 400);
     }
 
+    /** A consumer that has read nothing commits its start offset without a leader epoch. */
+    @Test
+    void forwardResetAfterAnIdleRunOfAnAssignGroupIsARewind() {
+        commitWithoutLeaderEpoch(east, 100);
+        harbor.commitPosition(GROUP, ORIGIN, 900);
+
+        commitWithoutLeaderEpoch(east, 400);
+        mesh.advanceSeconds(10);
+
+        assertPositions(400, 400, 400);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void memberThatStartedWithoutAnOffsetDoesNotContinueARewindThatWasTranslatedSince(boolean restartsWorkers) {

@@ -308,7 +308,8 @@ public final class CommitApplier {
                 history.recordDeparture();
             }
         }
-        boolean arrives = position.isImported() && offset != position.getCommittedOffset();
+        boolean arrives = position.isImported()
+                && (offset != position.getCommittedOffset() || wasCommittedWithLeaderEpoch(position));
         history.recordCommit(commit, timestampMs, timeMs, position.isSubscribed());
         if (arrives) {
             history.recordReplacedTranslation();
