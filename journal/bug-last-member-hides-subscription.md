@@ -7,13 +7,17 @@ With two broker-side patterns, an exact move was always `would skip`. So was one
 
 **Cause.** Each departure replaced the group's last subscription and patterns. The first member's topics then looked abandoned, or were tested against the other member's pattern.
 
-**Fix.** A position stores whether its topic left the subscription while other members remained, until the group next starts from empty. Once the group has stopped, such a topic counts as subscribed, with the patterns of its last commit.
+**Fix.** A position stores whether its topic left the subscription while other members remained, until the group next starts from empty or has run on for an hour. Once the group has stopped, such a topic counts as subscribed, with the patterns of its last commit.
 If a group has four or more patterns and none of those that are kept matches a topic, that topic is judged like a classic consumer's. A topic that the last run did not subscribe to is never missed.
 
-**Cost.** A topic that a rolling deployment has dropped looks the same. If a move would miss it, `failover` exits with 1 until its offsets expire or are deleted, or the group restarts. One stored flag, which released workers ignore.
+**Cost.** A topic that a rolling deployment has dropped looks the same. If a move would miss it and the group stops within that hour, `failover` exits with 1. A member that stopped over an hour before the last one is not judged.
+One stored flag and one time, which released workers ignore.
+
+**A regression.** The first version had no time limit, because members can stop any time apart. An independent review then showed that one rolling deployment blocked every later move.
+It proposed `groups.max-overlap`, but a manual stop of two deployments can take longer than 2 minutes, and the result would be a skip. `topicThatARollingDeploymentDroppedIsJudgedForAnHour` failed before.
 
 **Wrong guess.** That a plain union of the members' topics suffices. A group that changed from the pattern to the plain topic while it ran was then `ready`, and `FailoverScenarioTest` failed. An earlier member's topics therefore excuse none of the last one's.
 
-**Rejected on paper.** Counting every topic with a commit: one that an earlier run had dropped would block moves too. A time limit: members can stop any time apart.
+**Rejected on paper.** Counting every topic with a commit: one that an earlier run had dropped would block moves too.
 
 **Tests.** `MixedSubscriptionTest`; seven cases failed before.

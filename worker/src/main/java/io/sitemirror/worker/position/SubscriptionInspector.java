@@ -163,7 +163,8 @@ final class SubscriptionInspector {
 
     /** Many clients commit nothing in an idle topic. A subscription can also name a topic that does not exist. */
     private boolean hasUnmirroredSubscription(String target) {
-        return Stream.of(lastSubscription, formerExpressionsByTopic.keySet(), Set.of(group.excludedTopic))
+        Set<String> storedTopics = group.getSubscribedTopics().isEmpty() ? Set.of(group.excludedTopic) : Set.of();
+        return Stream.of(lastSubscription, formerExpressionsByTopic.keySet(), storedTopics)
                 .flatMap(Set::stream)
                 .filter(topic -> scope.topics().containsKey(topic)
                         || scope.excludedTopics().contains(topic))

@@ -84,6 +84,23 @@ class MixedSubscriptionTest extends CommitScenario {
         assertThat(runFailover().state()).isEqualTo(State.READY);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "orders, 3500, WOULD_SKIP",
+        "orders, 3700, READY",
+        "excluded, 3500, PARTLY_MIRRORED",
+        "excluded, 3700, READY"
+    })
+    void topicThatARollingDeploymentDroppedIsJudgedForAnHour(String topic, int runSeconds, State expected) {
+        runClassicMembers(List.of(topic, AUDIT));
+        runClassicMembers(List.of(AUDIT));
+        mesh.advanceSeconds(runSeconds);
+        restartWorkers(north);
+        north.leaveGroup(READER);
+
+        assertThat(runFailover().state()).isEqualTo(expected);
+    }
+
     @Test
     void subscribedTopicThatDoesNotExistBlocksNoMove() {
         north.coordinator.setSubscribedTopics(READER, List.of("absent", AUDIT));

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,6 +34,9 @@ public final class OffsetsTail {
 
     /** KafkaJS resets a group to the log end by joining it and committing this value. From others it means no offset. */
     private static final long LATEST_OFFSET = -1;
+
+    /** If other members run for longer after a topic has left the subscription, the application has dropped that topic. */
+    private static final long MAX_STOP_DURATION_MS = 3_600_000;
 
     /** {@code timestampMs} is the record's timestamp, and {@code timeMs} is when the commit counts as activity. */
     private record LoggedCommit(
@@ -148,9 +152,7 @@ public final class OffsetsTail {
             group.setStartTimeMs(Math.min(timestampMs, clock.getCurrentTimeMillis()));
             group.positions.values().forEach(state::requestStore);
         }
-        if (!group.getSubscribedTopics().isEmpty()) {
-            recordTopicsOfRun(group, previousTopics);
-        }
+        recordTopicsOfRun(group, previousTopics, timestampMs);
         if (previousTopics.isEmpty() && !group.getSubscribedTopics().isEmpty() && recordOffset >= knownEndOffset) {
             commitApplier.applyJoin(group, replaying ? timestampMs : clock.getCurrentTimeMillis());
         }
@@ -160,15 +162,29 @@ public final class OffsetsTail {
     }
 
     /** Stores what the subscription of the run's last member may not show. */
-    private void recordTopicsOfRun(GroupState group, Set<String> previousTopics) {
-        String excludedTopic = group.getSubscribedTopics().stream()
+    private void recordTopicsOfRun(GroupState group, Set<String> previousTopics, long timestampMs) {
+        Set<String> topics = group.getSubscribedTopics();
+        if (topics.isEmpty() && previousTopics.isEmpty()) {
+            return;
+        }
+        boolean keepsFormerTopics =
+                !previousTopics.isEmpty() && timestampMs - group.unsubscribeTimestampMs < MAX_STOP_DURATION_MS;
+        boolean dropsTopics = !topics.isEmpty() && !topics.containsAll(previousTopics);
+        String excludedTopic = Stream.concat(topics.stream(), previousTopics.stream())
                 .filter(state.getScope().excludedTopics()::contains)
                 .findFirst()
-                .orElse(previousTopics.isEmpty() ? "" : group.excludedTopic);
-        boolean changed = !excludedTopic.equals(group.excludedTopic);
+                .orElse(keepsFormerTopics ? group.excludedTopic : "");
+        boolean groupChanged = dropsTopics || !excludedTopic.equals(group.excludedTopic);
         group.excludedTopic = excludedTopic;
+        if (dropsTopics) {
+            group.unsubscribeTimestampMs = timestampMs;
+        }
         for (PositionState position : group.positions.values()) {
-            if (position.updateUnsubscribed(previousTopics) || changed) {
+            boolean unsubscribed = !position.isSubscribed()
+                    && ((keepsFormerTopics && position.isUnsubscribed())
+                            || (dropsTopics && previousTopics.contains(position.partition.topic())));
+            if (groupChanged || unsubscribed != position.isUnsubscribed()) {
+                position.setUnsubscribed(unsubscribed);
                 state.requestStore(position);
             }
         }

@@ -58,8 +58,11 @@ public final class GroupState {
     /** The topics of the last subscription that had members. It is not stored once the group is empty. */
     private Set<String> lastSubscribedTopics = Set.of();
 
-    /** One excluded topic that members have subscribed to since the group was last empty, or an empty string. */
+    /** One excluded topic that is subscribed or {@link PositionState#isUnsubscribed unsubscribed}, or an empty string. */
     public String excludedTopic = "";
+
+    /** The timestamp of the last record that removed a topic from the subscription while members remained, or 0. */
+    public long unsubscribeTimestampMs;
 
     /** The broker-side patterns of members of which the replay showed only the departure; null if there were none. */
     private @Nullable Set<String> compactedPatterns;

@@ -13,7 +13,6 @@ import io.sitemirror.worker.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -67,7 +66,7 @@ public final class PositionState {
     /** Whether the current members subscribed before the last translation, which was the group's first offset here. */
     private boolean membersPrecedeFirstOffset;
 
-    /** Whether the topic left the subscription while other members remained, and the group has not been restarted since. */
+    /** Whether the topic left the subscription while other members remained, which may have been the start of their stop. */
     private boolean unsubscribed;
 
     /** Whether the log has a translated rewind that the stored state lacked, so that the checkpoints predate it. */
@@ -412,13 +411,8 @@ public final class PositionState {
         return unsubscribed;
     }
 
-    /** Applies a change of the subscription from {@code previousTopics} that leaves members. Returns whether that must be stored. */
-    public boolean updateUnsubscribed(Set<String> previousTopics) {
-        boolean wasUnsubscribed = unsubscribed;
-        unsubscribed = !isSubscribed()
-                && !previousTopics.isEmpty()
-                && (wasUnsubscribed || previousTopics.contains(partition.topic()));
-        return unsubscribed != wasUnsubscribed;
+    public void setUnsubscribed(boolean isUnsubscribed) {
+        unsubscribed = isUnsubscribed;
     }
 
     /** Returns whether the group rereads a recreated copy, and has not reached the checkpoint of {@code localSite}. */

@@ -129,6 +129,8 @@ public final class StateCodec {
                 group.setStartTimeMs(block.getGroupStartTimeMs());
                 group.seeded |= block.getGroupSeeded();
                 group.excludedTopic = block.getGroupExcludedTopic();
+                group.unsubscribeTimestampMs =
+                        Math.max(group.unsubscribeTimestampMs, block.getGroupUnsubscribeTimestampMs());
                 group.commitTimestampMs = Math.max(group.commitTimestampMs, block.getGroupCommitTimestampMs());
                 List<String> parts = readMetadataParts(records, key);
                 Iterator<String> unreadParts = parts.iterator();
@@ -201,6 +203,7 @@ public final class StateCodec {
                 .setGroupStartTimeMs(block.group.getStartTimeMs())
                 .setGroupSeeded(block.group.seeded)
                 .setGroupExcludedTopic(block.group.excludedTopic)
+                .setGroupUnsubscribeTimestampMs(block.group.unsubscribeTimestampMs)
                 .setGroupCommitTimestampMs(block.group.commitTimestampMs);
         BlockTables tables =
                 new BlockTables(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
