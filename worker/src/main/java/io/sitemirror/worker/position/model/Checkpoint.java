@@ -80,7 +80,11 @@ public record Checkpoint(CheckpointVersion version, OriginPosition position, Str
                 && previous.isAtOrAfter(this)
                 && position.offset() < previous.position.offset()) {
             // The offsets of an old backup expire as soon as it is restored.
-            return previous.withVersion(version.continueVersion(former, false).withDetails(former.details()));
+            long endMs = former.details().lastCommitTimeMs();
+            // The deletion can follow a later run, whose commits were never converted.
+            endMs = endMs == 0 ? 0 : Math.max(endMs, version.details().lastCommitTimeMs());
+            return previous.withVersion(version.continueVersion(former, false)
+                    .withDetails(former.details().withLastCommitTime(endMs)));
         }
         return withVersion(version.continueVersion(former, position.equals(previous.position)));
     }
