@@ -44,9 +44,9 @@ Designs 2 and 3 had temporary traces: per second in workers and checker for 2, a
 A later trace of the default command (seed 1003: 20.9 s, recovery 172 s) timed each step. Its peak was 98 s into the backlog, while the brokers' log cleaners ran.
 The one remaining worker's position thread used 0.76 vCPU, and its collector 0.62. A transaction took 4.5 s, of which 2.3 to 3.1 s were the wait for its unclamped values, although a produce request took 47 ms on average.
 A position needed two such rounds, and three if its lookup was pending. `StateAppender` now sends the waiting batches in one request, and a pending lookup
-[costs no round](bug-import-limited-by-commit-rate.md). The former has no test of its own.
+[costs no round](bug-import-limited-by-commit-rate.md). `StateAppenderTest` covers the former.
 
-[A further trace](bug-position-thread-saturated.md) has the cause of that peak, and the latest runs.
+[A further trace](bug-position-thread-saturated.md) has the cause of that peak, and [another](bug-slow-transactions-multiply-age.md) the latest runs.
 
 ## Wrong guesses and failed attempts
 
@@ -59,3 +59,28 @@ A position needed two such rounds, and three if its lookup was pending. `StateAp
 
 A recovery at the full load takes about four times as long, and 0.9 to 1.4 times as long as the outage. A site whose positions are always over 2 s old recovers at the floor
 whatever its budget. Not tried: a threshold relative to a site's usual age, and an outage of 30 minutes above 4% of the load.
+
+## Further runs of design 4
+
+With `bench recovery --kill-worker`:
+
+| Two workers per site, seeds 941-943 | `9538749` | `a6ff76c` |
+|---|---|---|
+| Oldest checkpoint, s; P5: ≤ 10 | **18.9, 15.7, 16.3** | **30.5, 18.3, 20.9** |
+| The same after the warm-up, s | **12.6, 10.5**, 9.6 | **30.5, 18.3**, at least **18.2** |
+| Checkpoint age p99, s | 6.8, 4.7, 5.3 | 17.5, 10.8, 12.2 |
+| Recovery, s | 165, 155, 147 | 53, 39, 39 |
+| Largest worker RSS, GB | 1.6, 1.4, 1.4 | 2.6 in all |
+
+With an outage of 30 minutes:
+
+    bin/sitemirror bench recovery --scale 0.04 --budget 16Mbit --outage 30m --kill-worker \
+        --group-ramp-up 180s --warm-up 240s --seed 951 --json
+
+Both runs had 4% of the load and budget, and 4 vCPUs of a busy machine. The second had seed 953, a ramp-up of 30 s, a warm-up of 60 s, and
+`-XX:TieredStopAtLevel=1` in all JVMs; its vCPUs were saturated. **Both violated P5 in the warm-up**, the first with 41 s. Its P1 violation was also then.
+
+| Commit | Oldest checkpoint after the warm-up, s | Recovery, s | Largest worker RSS, GB | Violated |
+|---|---|---|---|---|
+| `f15fa78` | 9.1 | 285 | 0.95 | P1, P5 |
+| `9538749` | **24.9** | 938 | 0.82 | P5 |

@@ -19,7 +19,7 @@ For first commits, sampled positions were traced from the commit to the marker. 
 | Cause | Change | Test that failed before |
 |---|---|---|
 | Ticks of 0.3 to 1 s ran back to back, and a connection moves one message between two | `TickTimer` leaves a gap | `TickTimerTest` |
-| Each offset lookup took three round trips on a shared connection, also every poll | The three are pipelined, and a poll confirms the topic ID only of a change | None; `PartitionReaderTest` covers the poll |
+| Each offset lookup took three round trips on a shared connection, also every poll | The three are pipelined, and a poll confirms the topic ID only of a change | `BatchedLookupTest`; `PartitionReaderTest` covers the poll |
 | Each further checkpoint restarted the topic check of a position without an offset; one missed three transactions | An advance keeps the check | `SlowImportTest` |
 | A checkpoint whose lookup had ended was replaced by one whose lookup had not | The former is translated meanwhile | `SlowImportTest` |
 

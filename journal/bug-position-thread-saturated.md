@@ -57,4 +57,4 @@ The JVM rejects a negative `JavaPriority10_To_OSPriority`. Not tried: several po
 | d77a8da | 1112 | **11.4** | 9.0 | 151 |
 | d77a8da | 1113 | **10.006** | **10.006** | 139 |
 
-`OpenCheckpointAgeBugsTest` models both remaining misses. The command with three workers was not run again.
+`OpenCheckpointAgeBugsTest` models both remaining misses. [Later changes](bug-slow-transactions-multiply-age.md) have runs with three workers.
