@@ -11,6 +11,8 @@ Fixed for a run that has committed. **Found by** an independent test of position
 **Failed attempt.** Waiting after every run broke `FinalDeletionTest.deletionAfterAnIdleTrialRunRetiresNoGroupThatRunsElsewhere`, in which a silent member is alive and the deleted run has committed nothing.
 Heartbeats leave no record, so that history equals one with a dead member. It is still decided for the member: `deletionAfterARunWithoutCommitsRestoresNoOffset` is expected to fail.
 
-**Tests.** `DeadMemberDeletionTest`, whose two cases with an expiring member failed before.
+**Wrong guess.** The first version took a commit of the last 7 s for a sign of life, even one that preceded the other site's run. An independent test found the deletion still undone then.
+
+**Tests.** `DeadMemberDeletionTest`, whose three cases with an expiring member failed before.
 
 **Cost.** If a trial run commits and is deleted beside a live member that does not commit, the trial's site has no offset for 60 s.

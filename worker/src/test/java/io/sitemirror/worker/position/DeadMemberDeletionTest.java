@@ -68,6 +68,20 @@ class DeadMemberDeletionTest extends CommitScenario {
                 () -> assertThat(harbor.fetchPosition(GROUP, ORIGIN)).isEqualTo(-1));
     }
 
+    @Test
+    void memberThatCommittedSecondsBeforeTheDeletionRestoresNoOffset() {
+        commitAndWait(east, 160);
+        harbor.joinGroup(GROUP, ORIGINS);
+        commitAndWait(harbor, 180);
+        harbor.leaveGroup(GROUP);
+        deleteGroup(harbor);
+        mesh.advanceSeconds(10);
+        east.leaveGroup(GROUP);
+        mesh.advanceSeconds(90);
+
+        assertThat(harbor.fetchPosition(GROUP, ORIGIN)).isEqualTo(-1);
+    }
+
     private void runAndDeleteAtHarbor() {
         runConsumer(harbor, ORIGIN, 180);
         deleteGroup(harbor);

@@ -65,7 +65,6 @@ public final class ActivityDetector {
                 && !group.isLastActiveSite()
                 && position.getOpenCommitCount() == 0
                 && group.commitTimestampMs < remoteTimeMs
-                && !position.getHistory().hasRecentCommit(clock.getCurrentTimeMillis())
                 && isWithinSessionTimeout(group, remoteTimeMs);
     }
 
