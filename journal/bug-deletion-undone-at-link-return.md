@@ -14,4 +14,6 @@ them. A group that has gone on at the returning site adopts its offset there, as
 
 **Tests.** `FinalDeletionTest.deletionIsFinalDirectlyAfterAFormerSiteHasReturned` failed in all 4 cases before. The test after it has the group that ran later at the returning site.
 
-**Cost.** The open order is not stored, so a takeover between the commit and its time restores the former behaviour.
+**Open.** The fix does not cover a time that is over 14 s late, or a takeover before it, because the open order is not stored. Without the timeout, a site of a former release, which sends
+no time, would have its later run retired by a cleanup or an expiry here. No fix was built for these.
+`FinalDeletionTest.deletionIsFinalIfAReturningSiteIsCutOffBeforeItExportsTheEndOfItsRun` is expected to fail.

@@ -2,6 +2,7 @@ package io.sitemirror.worker.position;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sitemirror.testing.KnownBug;
 import io.sitemirror.worker.position.query.FailoverReport;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -291,6 +292,26 @@ class FinalDeletionTest extends CommitScenario {
         mesh.advanceSeconds(20);
 
         assertPositions(950, 950, 950);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deletionIsFinalIfAReturningSiteIsCutOffBeforeItExportsTheEndOfItsRun(boolean takeover) {
+        runAtBothSidesOfACut(250);
+        endCutUntilEastImports(250);
+        mesh.isolateSite(harbor);
+        mesh.advanceSeconds(takeover ? 1 : 20);
+        if (takeover) {
+            restartWorkers(east);
+        }
+
+        deleteGroup(east);
+        mesh.advanceSeconds(10);
+
+        KnownBug.expectFailure(
+                "deletion-undone-at-link-return",
+                "but was: 900L",
+                () -> assertThat(east.fetchPosition(GROUP, ORIGIN)).isEqualTo(-1));
     }
 
     private void runAtBothSidesOfACut(long harborOffset) {
