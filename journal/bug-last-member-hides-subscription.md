@@ -13,8 +13,7 @@ If a group has four or more patterns and none of those that are kept matches a t
 **Cost.** A topic that a rolling deployment has dropped looks the same. If a move would miss it and the group stops within that hour, `failover` exits with 1. A member that stopped over an hour before the last one is not judged.
 One stored flag and one time, which released workers ignore.
 
-**A regression.** The first version had no time limit, because members can stop any time apart. An independent review then showed that one rolling deployment blocked every later move.
-It proposed `groups.max-overlap`, but a manual stop of two deployments can take longer than 2 minutes, and the result would be a skip. `topicThatARollingDeploymentDroppedIsJudgedForAnHour` failed before.
+**A regression.** The first version had no time limit, and [refused moves after a rolling deployment](bug-rolling-deployment-refuses-move.md).
 
 **Wrong guess.** That a plain union of the members' topics suffices. A group that changed from the pattern to the plain topic while it ran was then `ready`, and `FailoverScenarioTest` failed. An earlier member's topics therefore excuse none of the last one's.
 

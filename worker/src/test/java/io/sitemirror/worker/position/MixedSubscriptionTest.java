@@ -2,6 +2,7 @@ package io.sitemirror.worker.position;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sitemirror.testing.KnownBug;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.kafka.group.CoordinatorRecords;
 import io.sitemirror.worker.kafka.group.GroupRecord;
@@ -99,6 +100,21 @@ class MixedSubscriptionTest extends CommitScenario {
         north.leaveGroup(READER);
 
         assertThat(runFailover().state()).isEqualTo(expected);
+    }
+
+    @Test
+    void topicThatARecentRollingDeploymentDroppedBlocksNoMove() {
+        runClassicMembers(List.of("excluded", AUDIT));
+        runClassicMembers(List.of(AUDIT));
+        mesh.advanceSeconds(30);
+        north.leaveGroup(READER);
+
+        State state = runFailover().state();
+
+        KnownBug.expectFailure(
+                "rolling-deployment-refuses-move",
+                "PARTLY_MIRRORED",
+                () -> assertThat(state).isEqualTo(State.READY));
     }
 
     @Test
