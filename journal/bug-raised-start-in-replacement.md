@@ -17,3 +17,16 @@
 The fix needs the point of divergence in the commit's gaps, and a replacement with a later leader epoch. A group that reads the tail and starts again at the origin has no such gap.
 Kafka forgets where an epoch ended once the log start has passed it, so the origin cannot name the first deleted record. No other fix was tried.
 `otherSitesKeepTheDeletedReplacementOfATailThatTheGroupHasReadAtTheOrigin` is expected to fail.
+
+## A deletion within the replacement
+
+**Found by** an independent test of the last fixes, on real processes. Open.
+
+**Symptom.** A group has read into the replacement at Harbor, which then deletes five unread records. In a reused leader epoch, the other sites can skip those; `91d0dc26` did too.
+If the group had read further than the tail is long, they return to the tail's end offset instead, or with a new leader epoch to the start of the replacement.
+
+**Cause.** The return is a regression of [4f9db2aa](bug-restore-drops-gap-of-raised-start.md). `RaisedStartGaps` takes a loss that overlaps the tail's offsets for one in the tail, and then ignores what earlier commits have read of the replacement.
+
+**Failed attempt.** Without that rule, both returns vanish and the scripted skip becomes a repeat of 20 records. But two histories of that fix skip records again, so it stays.
+
+**Test.** The three cases of `OriginHistoryMoveTest.otherSitesStayAtADeletionWithinAReplacement` are expected to fail.

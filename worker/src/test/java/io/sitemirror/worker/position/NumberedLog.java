@@ -91,11 +91,15 @@ final class NumberedLog {
         readOffset = Math.min(readOffset, offset);
     }
 
-    /** Loses the records from {@code index} on. The next ones reuse their offsets in a new leader epoch, but not their indexes. */
-    void truncateTail(int index) {
+    /** Loses the records from {@code index} on. The next ones reuse their offsets, but not their indexes. */
+    void truncateTail(int index, boolean reusesEpoch) {
         int endIndex = getEndIndex();
         readOffset = toOffset(index);
-        log.truncate(readOffset);
+        if (reusesEpoch) {
+            log.restoreSnapshot(readOffset);
+        } else {
+            log.truncate(readOffset);
+        }
         Entry lastRetained = getEntry(index - 1);
         entries.subList(index, endIndex).replaceAll(lost -> lastRetained);
     }

@@ -28,6 +28,8 @@ class OriginHistoryMoveTest {
     private final CopyingSite harbor = mesh.getSite("harbor");
     private final CopyingSite east = mesh.getSite("east");
 
+    private boolean restoreReusesEpoch;
+
     @BeforeEach
     void createTopic() {
         mesh.sites.forEach(site -> site.feedValidatesEpoch = true);
@@ -117,6 +119,26 @@ class OriginHistoryMoveTest {
 
         runConsumer(east, endIndex);
         assertThat(mesh.sites).map(this::fetchIndex).containsOnly(endIndex);
+    }
+
+    /** The tail has the indexes 20 to 39. The other sites skip records in the first case, and repeat in the others. */
+    @ParameterizedTest
+    @CsvSource({"true, 45, 140", "true, 120, 60", "false, 120, 40"})
+    void otherSitesStayAtADeletionWithinAReplacement(boolean reusesEpoch, int readEndIndex, int wrongIndex) {
+        restoreReusesEpoch = reusesEpoch;
+        produceRecords(40);
+        commitAndBackUpNorth().run();
+        int endIndex = produceRecords(100);
+        runConsumer(harbor, readEndIndex);
+        assertThat(fetchIndex(east)).isEqualTo(readEndIndex);
+        deleteRecordsBefore(harbor, readEndIndex + 5);
+
+        runConsumer(harbor, endIndex);
+
+        KnownBug.expectFailure(
+                "raised-start-in-replacement",
+                "but was: " + wrongIndex,
+                () -> assertThat(fetchIndex(east)).isEqualTo(readEndIndex));
     }
 
     @Test
@@ -428,7 +450,7 @@ class OriginHistoryMoveTest {
             north.stopSite();
             north.coordinator.truncateLog(GROUP, commitsEndOffset);
             stateLog.truncate(stateEndOffset);
-            north.findLog(PARTITION).truncateTail(BACKUP_END_INDEX);
+            north.findLog(PARTITION).truncateTail(BACKUP_END_INDEX, restoreReusesEpoch);
             north.restoreWorkers();
             mesh.advanceSeconds(30);
         };
