@@ -347,6 +347,56 @@ Reverts of `51c73bc`, `1b503a6`, `9071f6f`, `b1e467a`, `0cc7600` and `4016496` d
 | "A deletion changes no other site's offset" has an exception since `92d93af`, for a part of a subscribed topic. | Accepted: by its journal entry, `a6ff76c` also replayed such a partition. |
 | A rollback without `prepare-rollback` still copies records again, and has no row. | The documented procedure has that step, and says so. |
 
+## From `035fc4e` to `d884e9b`
+
+A model that wrote none of the fixes reviewed them. No limit, timing, workload or seed was changed to hide a failure, and no oracle or checker changed.
+
+### Changes that are not as strict
+
+| Change | What can now pass | State |
+|---|---|---|
+| `238b022` deletes the six cases of a gap for expired records, with that rule. | A skip if retention overtakes a member that commits at once | Accepted: the rule froze positions in plain use. The skip is an open bug, whose test has the same deletion without an expiry. |
+| `b39b51d`: after a restore and an election, `RestoreInBacklogTest` expects the copies at their clamped index instead of the backup's end. | Six repeats | Accepted: the former value was that of an expected failure, which skipped. All three positions are exact, and no `failover` may succeed. |
+
+### Changes that keep their limits
+
+| Change | Verdict |
+|---|---|
+| `b39b51d`: one case of `UnclampedPositionTest` expects 100 instead of 120. | Stricter: 120 passed a lost tail. |
+| `ba78d18`: `RestartWithoutOffsetTest` commits 200 instead of 70. | Stricter: four cases assert positions too. The commit is above the former topic's offset in all, as it was before. |
+| `cbf511b`: the target in `followsTrafficThatStartsLateInAnOutage` is connected at first. | Its infinite margin was the bug for a target that was never seen. That case has a new test. |
+| `f9f31fd`, `b3790d0`: the simulated commands merge responses with the production method, and ask only configured sites. | As the real commands do |
+| `695c659`, `52f688c`, `8ac2a48`, `7c7f067`, `f081fa6`: fixtures | They add faults and fields on request. `StubCluster` also lists one topic. |
+| Expected failures became assertions, or moved to `OriginHistoryMoveTest` and `EmptyCopyPositionTest`. | As strict or stricter |
+
+### Fixes that were undone
+
+For each of these 41 commits, its product files were reverted or one of its conditions was disabled, and a regression test failed:
+
+035fc4e, 238b022, 11c526a, 52f688c, f9f31fd, 4f9db2a, b96083d, 0b183da, cbf511b, 6014e7a, b974797, 863a435, 11a94a4, 701e531, 2972a4c, ff99aca, 7c7f067, 43803b9, 1012f4a,
+ba78d18, 250acd7, 44f9c1a, 57ccb81, b7059d2, 8ac2a48, b39b51d, f8dd593, 9208f46, 551ff0c, 9ab6c17, 1ac0d33, 1845a03, 54a537e, ddc1d7d, d475fcd, b3790d0, 69a4613,
+f334350, c06e8c1, f148efa, fe26b2c
+
+| Fix whose test passed without it | State |
+|---|---|
+| `4add249`: only the last position was asserted, and that history no longer reached an evicted range. | `6a4e2c6` asserts each position, also for a slower consumer, and fails without the fix. |
+| `6302826`: the age was 9 s without the fix and 6 s with it; the test allowed 9 s. | `6a4e2c6` allows 7 s. With a replication delay of 500 instead of 400 ms, the age is 10 s even with the fix. |
+| `f313a02`: `WriteOrderTest` covers the order, but not its use. | Open |
+
+`410dae9` changes two constants, and has no test.
+
+### Product and documents
+
+| Finding | State |
+|---|---|
+| A partial transaction became unavoidable. | Accepted: its twin must be copied, and appends to two brokers are never atomic for `read_uncommitted`. The expected failure remains. |
+| A first checkpoint that is not relayed for 6 s was listed as unavoidable. That wait only saves traffic. | An open bug |
+| `81e7ca6` attributed the misses of P5 to saturated machines, which the promise excludes. Its runs do not show that only those miss it. | The full load is named again. |
+| A member that stopped an hour before the others is not judged, so `failover` can exit with 0 before a skip. | Accepted as unavoidable: a rolling deployment is its twin, and before `9ab6c17` no earlier member was judged. Its test asserts `ready` for that twin. |
+| The guarantee for unclean elections at a target now excepts a deletion that hides them. | Accepted: that was an open bug already, and still is. |
+| A skip in a reused leader epoch had a row, but no test. Repeats since `4f9db2a` had neither. | [Both are listed and tested](bug-raised-start-in-replacement.md). |
+| Every other open row names a test with an expected failure. A row with several triggers often has one for only some of them. | The skips at a cut-off third site, in a reused epoch after a takeover, and at an origin that read its own lost tail have arguments, but no attempt. |
+
 ## Structure
 
 The worker's imports follow the package table in docs/architecture.md, although `ArchitectureTest` checks only for cycles
