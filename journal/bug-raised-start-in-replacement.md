@@ -20,7 +20,7 @@ Kafka forgets where an epoch ended once the log start has passed it, so the orig
 
 ## A deletion within the replacement
 
-**Found by** an independent test of the last fixes, on real processes. Open.
+**Found by** an independent test of the last fixes, on real processes. Partly fixed.
 
 **Symptom.** A group has read into the replacement at Harbor, which then deletes five unread records. In a reused leader epoch, the other sites can skip those; `91d0dc26` did too.
 If the group had read further than the tail is long, they return to the tail's end offset instead, or with a new leader epoch to the start of the replacement.
@@ -29,4 +29,9 @@ If the group had read further than the tail is long, they return to the tail's e
 
 **Failed attempt.** Without that rule, both returns vanish and the scripted skip becomes a repeat of 20 records. But two histories of that fix skip records again, so it stays.
 
-**Test.** The three cases of `OriginHistoryMoveTest.otherSitesStayAtADeletionWithinAReplacement` are expected to fail.
+**Fix.** If the group has read all of the loss that is in the tail, the loss is judged again as one in the replacement. Both returns vanish, and the scripted skip becomes a repeat of 20 records,
+because another copy finds the gap's coordinates in the tail first.
+
+**Rejected.** The same rule in `ConvertedCommit.findUnreadPart`. Its other caller asks only for records of the tail.
+
+**Test.** `OriginHistoryMoveTest.otherSitesStayAtADeletionWithinAReplacement` failed before, and so did the bound in `otherSitesPassNoDeletionAtReusedCoordinates`, whose exact position is expected to fail.

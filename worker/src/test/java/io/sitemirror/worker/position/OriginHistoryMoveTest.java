@@ -121,24 +121,24 @@ class OriginHistoryMoveTest {
         assertThat(mesh.sites).map(this::fetchIndex).containsOnly(endIndex);
     }
 
-    /** The tail has the indexes 20 to 39. The other sites skip records in the first case, and repeat in the others. */
     @ParameterizedTest
-    @CsvSource({"true, 45, 140", "true, 120, 60", "false, 120, 40"})
-    void otherSitesStayAtADeletionWithinAReplacement(boolean reusesEpoch, int readEndIndex, int wrongIndex) {
-        restoreReusesEpoch = reusesEpoch;
-        produceRecords(40);
-        commitAndBackUpNorth().run();
-        int endIndex = produceRecords(100);
-        runConsumer(harbor, readEndIndex);
-        assertThat(fetchIndex(east)).isEqualTo(readEndIndex);
-        deleteRecordsBefore(harbor, readEndIndex + 5);
+    @ValueSource(booleans = {false, true})
+    void otherSitesStayAtADeletionWithinAReplacement(boolean reusesEpoch) {
+        deleteWithinReplacement(reusesEpoch, 120);
 
-        runConsumer(harbor, endIndex);
+        assertThat(fetchIndex(east)).isEqualTo(120);
+    }
 
+    /** Index 45 of the replacement has the leader epoch and offset of index 25 of the tail. */
+    @Test
+    void otherSitesPassNoDeletionAtReusedCoordinates() {
+        deleteWithinReplacement(true, 45);
+
+        assertThat(fetchIndex(east)).isLessThanOrEqualTo(45);
         KnownBug.expectFailure(
                 "raised-start-in-replacement",
-                "but was: " + wrongIndex,
-                () -> assertThat(fetchIndex(east)).isEqualTo(readEndIndex));
+                "but was: 25",
+                () -> assertThat(fetchIndex(east)).isEqualTo(45));
     }
 
     @Test
@@ -402,6 +402,18 @@ class OriginHistoryMoveTest {
         deleteRecordsBefore(east, 140);
         runConsumer(east, 210);
         assertThat(mesh.sites).map(this::fetchIndex).containsOnly(210);
+    }
+
+    /** The tail has the indexes 20 to 39. Harbor deletes five records from {@code readEndIndex} on, and the group continues there. */
+    private void deleteWithinReplacement(boolean reusesEpoch, int readEndIndex) {
+        restoreReusesEpoch = reusesEpoch;
+        produceRecords(40);
+        commitAndBackUpNorth().run();
+        int endIndex = produceRecords(100);
+        runConsumer(harbor, readEndIndex);
+        assertThat(fetchIndex(east)).isEqualTo(readEndIndex);
+        deleteRecordsBefore(harbor, readEndIndex + 5);
+        runConsumer(harbor, endIndex);
     }
 
     /** Returns the index up to which the group has read the replacement at Harbor. */

@@ -54,7 +54,7 @@ public record RaisedStartGaps(OffsetTranslator offsets, TopicPartition partition
         }
         ConvertedCommit result = commit;
         for (OriginGap candidate : candidates) {
-            OriginGap loss = ConvertedCommit.findUnreadPart(candidate, commit.findLostTail(candidate), previousCommits);
+            OriginGap loss = findUnreadLoss(candidate, commit.findLostTail(candidate), previousCommits);
             if (loss == null) {
                 continue;
             }
@@ -106,6 +106,17 @@ public record RaisedStartGaps(OffsetTranslator offsets, TopicPartition partition
                         .offset()
                 <= start.offset());
         return starts;
+    }
+
+    /** A loss that has no unread record of {@code tail} can still have some of its replacement, which reuses the offsets. */
+    private static @Nullable OriginGap findUnreadLoss(
+            OriginGap loss, @Nullable OriginGap tail, List<ConvertedCommit> commits) {
+        OriginGap unread = ConvertedCommit.findUnreadPart(loss, tail, commits);
+        return tail != null
+                        && (unread == null
+                                || unread.start().offset() >= tail.start().offset())
+                ? ConvertedCommit.findUnreadPart(loss, null, commits)
+                : unread;
     }
 
     /** Between two local commits, a consumer may have read the deleted records. */
