@@ -226,7 +226,7 @@ These runs had 18 vCPUs of a busy machine, temporary log lines and different see
 
 The 9.9 s of seed 24 were four faults of one shard's owners within 7.5 s: all workers of the source, all of the target, an isolation and a pause. No takeover is fast enough for every such chain.
 
-The [final runs](../docs/guarantees.md#results-under-random-faults) repeated seeds 11 to 15 and added 16. Seeds 17 and 18 were dropped for lack of time before any result was known. Their testbed also has
+The next runs repeated seeds 11 to 15 and added 16. Seeds 17 and 18 were dropped for lack of time before any result was known. Their testbed also has
 [larger heaps and shared archives](build-time.md), which shorten restarts. Workers logged 62 swaps of a position shard's transactional ID, 14 reloads for an unexpected offset of the state topic, and 7 incomplete
 transactions of a sink, and no incident.
 
@@ -245,3 +245,37 @@ These had 100 faults each, on saturated machines. P2, P3, P4, P6 and P7 held. Th
 | 33 | Light, compacted | 3.9 s | **14.5 s** | 72.2% |
 | 34 | Light, plain | 5.1 s | **14.3 s** | 72.6% |
 | 35 | Light, transactional | 5.1 s | **25.7 s** | 70.6% |
+
+## Runs with 20 faults
+
+P1 to P4, P6 and P7 held in three runs of the [light load](../docs/testbed.md#chaos), each with 20 faults, one of every kind, and ten [consumer moves](../docs/testbed.md#consumer-moves).
+**Two runs violated P5's bound on age.** Every position arrived, and no consumer repeated more than its due checkpoint allows.
+Each run had 8 of 32 AMD EPYC vCPUs, fewer than the load needs at its peaks.
+The build was an early version of [the origin's confirmation of copy ends](bug-position-waits-below-copy-end.md), with trace logging.
+
+    bin/sitemirror chaos --seed N --keep-going \
+      --rate 6 --record-size 25000 --partitions 6 --groups 30 --broker-property offsets.topic.num.partitions=4
+
+| Seed | P1: slowest write | P5: oldest checkpoint | Faults at that time | P6: busiest second of 4 Mbit/s |
+|---|---|---|---|---|
+| 31 | 3.2 s | 9.9 s | | 71.8% |
+| 32 | 1.6 s | **12.9 s** | Two worker pauses, then all of the target's workers killed | 70.6% |
+| 34 | 1.5 s | **12.2 s** | A frozen broker at each of two sites, one of them the controller | 72.4% |
+
+These runs used plain records. On a saturated machine, the oldest checkpoint was **16.4 s** with transactional records (`1e7ae58`, seed 33) and **13.9 s** with compacted ones (`c47f38c`, seed 34).
+
+With `99016d6`, seed 33 **violated P5 with 13.3 s** at the groups' first commits, before any fault and with saturated vCPUs. Seed 35 did so too, and reached **19.2 s** over the run. Their other promises held.
+
+The [runs of `d884e9b`](../docs/guarantees.md#results-under-random-faults) had 16 vCPUs each instead of 8, and mostly other kinds of records, so they do not show what the fixes gained.
+The host withheld 0.6 to 2.1 of the 32 vCPUs on average. The rounds' checkpoint ages, which include failovers, reached 14.3, 16.4, 21.8, 13.9, 14.8 and 21.4 s for seeds 31 to 36.
+Seed 36 had 196 `CHECKPOINT_TOO_OLD` observations. The first, at 191.9 s, was a position at North whose commit was made at 169.8 s, with an age of 10.2 s after the deductions.
+`pause-controller` at North and `cut-link` at East logged steps in the 16 s before it. The logs were not kept, so the cause is unknown, and so is the size of each run's shortfall in load.
+
+## Earlier rolling upgrades
+
+P1 to P7 held in both of these runs, on 12 shared vCPUs of a saturated machine:
+
+| From | To | Seed | Records | Writes | Oldest checkpoint |
+|---|---|---|---|---|---|
+| `a0effeb` | `6a981ee` | 4 | Plain | 145,935 | 4.4 s |
+| `a6ff76c` | `62e28b2` | 5 | Transactional | 148,293 | 6.7 s |
