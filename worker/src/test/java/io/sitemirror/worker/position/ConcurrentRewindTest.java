@@ -75,6 +75,25 @@ class ConcurrentRewindTest extends CommitScenario {
         assertNewGroupPositions(900, 900, 900);
     }
 
+    /** The member fetches its offset after the translation that replaces the expired one. */
+    @Test
+    void memberThatJoinsBeforeAnExpiredOffsetIsTranslatedAgainKeepsItsProgress() {
+        commitWithoutLeaderEpoch(north, 20);
+        commitAndWait(north, 200);
+        mesh.advanceSeconds(10);
+        east.coordinator.commitOffset(GROUP, east.getPartition(ORIGIN), null);
+        east.joinGroup(GROUP, List.of(ORIGIN));
+        mesh.advanceSeconds(3);
+        assertPositions(200, 200, 200);
+
+        commitAndWait(east, 900);
+        mesh.advanceSeconds(10);
+        east.leaveGroup(GROUP);
+        mesh.advanceSeconds(10);
+
+        assertPositions(900, 900, 900);
+    }
+
     private void translateRewindUnderAMemberAtEast() {
         north.killWorkers();
         north.commitPosition(NEW_GROUP, ORIGIN, 500);
