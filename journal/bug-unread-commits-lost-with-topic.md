@@ -15,3 +15,6 @@ if the successor must reread the whole log, or if the copy is not created again 
 
 Both listed cases have a twin with the same records. A compacted commit equals a group that never made it. A first offset and its tombstone also result if the topic is recreated, committed in and deleted again,
 because the first deletion has no offset to remove; that commit would skip records of the copied incarnation.
+
+The first offset is also lost while workers run, if the deletion precedes its conversion. Seed 41670 at 060f4400 did that, and `failover` exited with 0 on a seed at the log start.
+`RemovedCommitTest.firstCommitInADeletedCopyReachesItsOrigin` is the expected failure, and loses the commit on 91d0dc26 too.

@@ -175,6 +175,31 @@ class OpenPositionBugsTest extends CommitScenario {
                 () -> assertThat(north.fetchPosition("other", ORIGIN)).isEqualTo(20));
     }
 
+    @Test
+    void twoMovesOfAnAssignGroupThatEachPrecedeATranslationAreNoConflict() {
+        commitAndWait(east, 110);
+        mesh.advanceSeconds(15);
+        moveToEastBeforeTheLastTranslation(200);
+        assertPositions(250, 250, 250);
+
+        moveToEastBeforeTheLastTranslation(400);
+
+        expectFailure(
+                "two-unplanned-moves-conflict",
+                "position_conflict",
+                () -> assertThat(harbor.getProblemKinds()).isEmpty());
+    }
+
+    /** The consumer fetches {@code startOffset} at East, and North's last commit is translated before its first commit. */
+    private void moveToEastBeforeTheLastTranslation(long startOffset) {
+        commitAndWait(north, startOffset);
+        commitAndWait(north, startOffset + 30);
+        assertThat(east.fetchPosition(GROUP, ORIGIN)).isEqualTo(startOffset + 30);
+        commitAndWait(east, startOffset + 5);
+        commitAndWait(east, startOffset + 50);
+        mesh.advanceSeconds(15);
+    }
+
     private static void expectOffset(String slug, SimulatedSite site, String group, TopicPartition partition) {
         expectFailure(
                 slug,

@@ -77,6 +77,25 @@ class RemovedCommitTest extends CommitScenario {
                 () -> assertThat(east.fetchPosition("other", ORIGIN)).isEqualTo(20));
     }
 
+    /** The workers run, but the deletion follows the commit before they have converted it. */
+    @Test
+    void firstCommitInADeletedCopyReachesItsOrigin() {
+        CopyingSite origin = copyingMesh.getSite(ORIGIN);
+        origin.addPartition(PARTITION.topic());
+        copyingMesh.advanceSeconds(50);
+        assertThat(copySite.findLog(PARTITION).getEndIndex()).isGreaterThan(20);
+        commitIndex(20);
+        copySite.deleteCopy("north.orders");
+
+        copyingMesh.advanceSeconds(20);
+
+        KnownBug.expectFailure(
+                "unread-commits-lost-with-topic",
+                "not to be null",
+                () -> assertThat(origin.coordinator.fetchOffset(GROUP, origin.findLog(PARTITION).partition))
+                        .isNotNull());
+    }
+
     private void commitAndDeleteCopy(int index) {
         copyingMesh.getSite(ORIGIN).addPartition(PARTITION.topic());
         copyingMesh.advanceSeconds(50);
