@@ -75,3 +75,42 @@ The histories were not run on `fb9c3faa`, where the seeds differ.
 | 13171 | `fb9c3faa` | An origin exported its peers' versions of one run in turn | [Fixed](bug-start-id-oscillates.md) |
 | 35462 | `fb9c3faa` | A takeover lost the unclamped value of a site's own checkpoint | [Fixed](bug-takeover-in-refill-lowers-position.md) |
 | 4973 | `fe3c3ba0^` | A returned override was taken for a lost rewind | Fixed in `fe3c3ba0`, and [open after a restart](bug-lost-site-state.md) |
+
+## 100,000 seeds of positions at `060f4400`
+
+100 seeds failed, and none threw an exception. No oracle was changed.
+
+| Oracle | Seeds that evaluate it | Seeds that violate it |
+|---|---|---|
+| `WITHIN_LOG` | 99,497 | 0 |
+| `NO_SKIP` | 99,497 | 0 |
+| `REWIND_KEPT` | 27,966 | 4 |
+| `NO_SKIP_AT_LATEST` | 95,287 | 1 |
+| `MEMBERS_KEEP_OFFSETS` | 6,936 | 0 |
+| `BOUNDED_REPEATS` | 99,160 | 44 |
+| `BROKER_ISOLATION` | 8,419 | 5 |
+| `STATE_ISOLATION` | 4,324 | 3 |
+| `REPORTED_AGE` | 99,225 | 64 |
+| `REPORTED_STATE` | 100,000 | 8 |
+| `FAILOVER_SUCCESS` | 89,263 | 8 |
+| `FAILOVER_COMPLETES` | 87,855 | 15 |
+| `NO_FALSE_CONFLICT` | 100,000 | 2 |
+| `INDEPENDENT_CONSUMERS` | 4,163 | 0 |
+| `OVERRIDE_REPORTED` | 4,213 | 0 |
+| `FALSE_REWIND_REPORTED` | 62,992 | 16 |
+| `PROBLEMS_END` | 100,000 | 1 |
+
+All skips, lost rewinds and false successes were traced, except 72902, which is explained above. The other 90 seeds were not.
+
+| Oracle | Seed | Cause | State |
+|---|---|---|---|
+| `NO_SKIP_AT_LATEST` | 72902 | As at `238b0221` | [Open](bug-ambiguous-histories.md) |
+| `REWIND_KEPT` and `FAILOVER_SUCCESS` | 78768, 27034, 69880 | A reset arrived between the start and the first commit of an `assign()` consumer, as in 14023. It did not lower the offset at which that had started, so the oracle's exemption did not apply. | [Unavoidable](bug-ambiguous-histories.md) |
+| `REWIND_KEPT` | 65876 | A site was reset while another site's lower rewind was pending there. A site keeps its offset for 7 s after a commit, so the lower one arrived 2 s after the oracle's limit. | Late, not lost. That rule is documented, and unchanged since `91d0dc26`. |
+| `FAILOVER_SUCCESS` | 35971, 41360, 43237, 93403 | A member joined between an expiry and the next translation. Its run lacked an old rewind, and was repeated. | A regression of `863a4358`, [fixed](bug-join-after-expiry-repeats-run.md) in `84a5030c` |
+| | 41670 | A copy was deleted at the instant of the group's first commit, so the group got a seed at the log start | [Listed](bug-unread-commits-lost-with-topic.md); a scripted history loses that commit on `91d0dc26` too |
+
+The seeds that were run on `91d0dc26` have other histories there, so only scripted tests compare the two commits. The one for an `assign()` consumer that commits over a rewind has the same result on both.
+
+With `84a5030c`, 14 of the 23 failing seeds that have an expiry pass. Only seeds 0 to 19,999 were run again in full: none has a skip, a lost rewind or a false success.
+21 of them violate other oracles, and each of those also fails without the fix.
