@@ -1,6 +1,6 @@
 # A new group of a recreated topic stayed at the start of the former one
 
-Fixed. **Found by** a failure of `GroupMovesIT.distinguishesTheIncarnationsOfARecreatedTopic`, with offset 0 at Harbor for two minutes.
+Fixed, except after a takeover. **Found by** a failure of `GroupMovesIT.distinguishesTheIncarnationsOfARecreatedTopic`, with offset 0 at Harbor for two minutes.
 
 **Symptom.** A group's first commit was in a recreated topic. A site with the former topic's records kept it before them, so a move was `diverged`, and repeated both topics.
 
@@ -14,3 +14,4 @@ Fixed. **Found by** a failure of `GroupMovesIT.distinguishesTheIncarnationsOfARe
 **Test.** `CatalogPublicationTest.newGroupPassesTheFormerTopicAlthoughItsCheckpointPrecedesTheTargetsCatalog` failed before with a delay of 3 s.
 
 **Cost.** None. A takeover that replays this translation before the catalog arrives still counts it as reached.
+`newGroupPassesTheFormerTopicAlthoughATakeoverPrecedesTheTargetsCatalog` is expected to fail, and no fix was tried.

@@ -13,6 +13,7 @@ When it stopped within `groups.max-overlap`, East returned to the offset at whic
 
 **Cost.** A member that did find no offset after the removal, and starts at `latest`, moves all sites past the unread records. It did so before 863a4358, and does so in a group that was never rewound.
 
-**What remains, from reading.** The lineage is not stored, so a takeover between the removal and the first commit can bring the repeats back. They also remain at a site that never had an offset, as the cost of 863a4358.
+**What remains.** The lineage is not stored, so a takeover between the removal and the first commit brings the repeats back.
+`memberThatJoinsAfterAnExpiryKeepsItsProgressAcrossATakeover` is expected to fail, and no fix was tried. From reading, they also remain at a site that never had an offset, as the cost of 863a4358.
 
 **Test.** `ConcurrentRewindTest.memberThatJoinsBeforeAnExpiredOffsetIsTranslatedAgainKeepsItsProgress` fails on 060f4400, and passes on 91d0dc26 and with the fix.

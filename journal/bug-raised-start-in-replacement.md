@@ -22,15 +22,15 @@ Kafka forgets where an epoch ended once the log start has passed it, so the orig
 
 **Found by** an independent test of the last fixes, on real processes. Partly fixed.
 
-**Symptom.** A group has read into the replacement at Harbor, which then deletes five unread records. In a reused leader epoch, the other sites can skip those; `91d0dc26` did too.
+**Symptom.** A group has read into the replacement at Harbor, which then deletes five unread records. In a reused leader epoch, the other sites skipped those, which `91d0dc26` did not. A first comparison showed skips on both, because its commit came within 12 s of the deletion.
 If the group had read further than the tail is long, they return to the tail's end offset instead, or with a new leader epoch to the start of the replacement.
 
-**Cause.** The return is a regression of [4f9db2aa](bug-restore-drops-gap-of-raised-start.md). `RaisedStartGaps` takes a loss that overlaps the tail's offsets for one in the tail, and then ignores what earlier commits have read of the replacement.
+**Cause.** Both are regressions of [4f9db2aa](bug-restore-drops-gap-of-raised-start.md). `RaisedStartGaps` takes a loss that overlaps the tail's offsets for one in the tail, and then ignores what earlier commits have read of the replacement.
 
 **Failed attempt.** Without that rule, both returns vanish and the scripted skip becomes a repeat of 20 records. But two histories of that fix skip records again, so it stays.
 
 **Fix.** If the group has read all of the loss that is in the tail, the loss is judged again as one in the replacement. Both returns vanish, and the scripted skip becomes a repeat of 20 records,
-because another copy finds the gap's coordinates in the tail first.
+because another copy finds the gap's coordinates in the tail first. The finder's script then passed for 16 groups. Two of its 40 other sequences still meet the open skip above.
 
 **Rejected.** The same rule in `ConvertedCommit.findUnreadPart`. Its other caller asks only for records of the tail.
 

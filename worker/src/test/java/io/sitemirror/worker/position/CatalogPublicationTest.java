@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.testing.KnownBug;
 import io.sitemirror.worker.position.model.Checkpoint;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -53,6 +55,26 @@ class CatalogPublicationTest {
                         harbor.coordinator.fetchOffset(GROUP, copy.partition).offset()))
                 .isPositive()
                 .isEqualTo(copy.getEndIndex());
+    }
+
+    @Test
+    void newGroupPassesTheFormerTopicAlthoughATakeoverPrecedesTheTargetsCatalog() {
+        recreateTopicAndCommit();
+        harbor.catalogStalled = true;
+        mesh.advanceSeconds(3);
+        harbor.killWorkers();
+        harbor.restoreWorkers();
+        mesh.advanceSeconds(10);
+        harbor.catalogStalled = false;
+        mesh.advanceSeconds(10);
+
+        NumberedLog copy = harbor.findLog(PARTITION);
+        int index = copy.toIndex(
+                harbor.coordinator.fetchOffset(GROUP, copy.partition).offset());
+        KnownBug.expectFailure(
+                "early-checkpoint-holds-new-group",
+                "but was: 0",
+                () -> assertThat(index).isEqualTo(copy.getEndIndex()));
     }
 
     private NumberedLog recreateTopicAndCommit() {

@@ -2,6 +2,7 @@ package io.sitemirror.worker.position;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sitemirror.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -92,6 +93,25 @@ class ConcurrentRewindTest extends CommitScenario {
         mesh.advanceSeconds(10);
 
         assertPositions(900, 900, 900);
+    }
+
+    @Test
+    void memberThatJoinsAfterAnExpiryKeepsItsProgressAcrossATakeover() {
+        commitWithoutLeaderEpoch(north, 20);
+        commitAndWait(north, 200);
+        mesh.advanceSeconds(10);
+        east.coordinator.commitOffset(GROUP, east.getPartition(ORIGIN), null);
+        east.joinGroup(GROUP, List.of(ORIGIN));
+        mesh.advanceSeconds(3);
+        restartWorkers(east);
+
+        commitAndWait(east, 900);
+        mesh.advanceSeconds(10);
+        east.leaveGroup(GROUP);
+        mesh.advanceSeconds(10);
+
+        KnownBug.expectFailure(
+                "join-after-expiry-repeats-run", "[200L, 200L, 200L]", () -> assertPositions(900, 900, 900));
     }
 
     private void translateRewindUnderAMemberAtEast() {
