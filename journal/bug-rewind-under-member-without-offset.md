@@ -11,7 +11,7 @@ The member's next commit moved all sites past the rewound records, unreported, a
 It is then treated like any run that lacks a rewind: the rewind applies when the group stops, or is overridden and reported after `groups.max-overlap`.
 
 **Cost.** Members can fetch the offset after they subscribed, for example in a copy that did not exist yet. If the group has ever been rewound,
-the other sites then stay at that offset for up to `groups.max-overlap`, and a stop within that time repeats the run. One stored flag, which released workers ignore. [After an expiry](bug-join-after-expiry-repeats-run.md), that applies only to newer rewinds.
+the other sites then stay at that offset for up to `groups.max-overlap`, and a stop within that time repeats the run. One stored flag, which released workers ignore. That also applies [after an expiry](bug-join-after-expiry-repeats-run.md).
 
 **Rejected on paper.** Not filling in such an offset: a restart would skip with `latest`. Taking the commit for an independent start: the harmless history would be a conflict.
 

@@ -107,7 +107,7 @@ All skips, lost rewinds and false successes were traced, except 72902, which is 
 | `NO_SKIP_AT_LATEST` | 72902 | As at `238b0221` | [Open](bug-ambiguous-histories.md) |
 | `REWIND_KEPT` and `FAILOVER_SUCCESS` | 78768, 27034, 69880 | A reset arrived between the start and the first commit of an `assign()` consumer, as in 14023. It did not lower the offset at which that had started, so the oracle's exemption did not apply. | [Unavoidable](bug-ambiguous-histories.md) |
 | `REWIND_KEPT` | 65876 | A site was reset while another site's lower rewind was pending there. A site keeps its offset for 7 s after a commit, so the lower one arrived 2 s after the oracle's limit. | Late, not lost. That rule is documented, and unchanged since `91d0dc26`. |
-| `FAILOVER_SUCCESS` | 35971, 41360, 43237, 93403 | A member joined between an expiry and the next translation. Its run lacked an old rewind, and was repeated. | A regression of `863a4358`, [fixed](bug-join-after-expiry-repeats-run.md) in `84a5030c` |
+| `FAILOVER_SUCCESS` | 35971, 41360, 43237, 93403 | A member joined between an expiry and the next translation. Its run lacked an old rewind, and was repeated. | A regression of `863a4358`, [open](bug-join-after-expiry-repeats-run.md); its fix `84a5030c` was undone |
 | | 41670 | A copy was deleted at the instant of the group's first commit, so the group got a seed at the log start | [Listed](bug-unread-commits-lost-with-topic.md); a scripted history loses that commit on `91d0dc26` too |
 
 The seeds that were run on `91d0dc26` have other histories there, so only scripted tests compare the two commits. The one for an `assign()` consumer that commits over a rewind has the same result on both.

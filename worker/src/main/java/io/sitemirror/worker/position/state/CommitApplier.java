@@ -137,10 +137,7 @@ public final class CommitApplier {
         if (lineage != null
                 && position.mayHaveStartedWithoutOffset()
                 && position.mergeVersions().getKind() == CheckpointVersion.Kind.COMMIT) {
-            // The rewinds of an expired offset had reached this site before the members subscribed.
-            Lineage removed = position.getRemovedLineage();
-            position.setLineage(new Lineage(
-                    lineage.startId(), lineage.includes(removed) ? removed.rewinds() : VersionVector.EMPTY));
+            position.setLineage(new Lineage(lineage.startId(), VersionVector.EMPTY));
         }
     }
 

@@ -66,9 +66,6 @@ public final class PositionState {
     /** Whether the current members subscribed before the last translation, which was the group's first offset here. */
     private boolean membersPrecedeFirstOffset;
 
-    /** The lineage of the last offset that was removed here. It is not stored. */
-    private Lineage removedLineage = Lineage.ROOT;
-
     /** Whether the topic left the subscription while other members remained, which may have been the start of their stop. */
     private boolean unsubscribed;
 
@@ -240,10 +237,6 @@ public final class PositionState {
     /** Returns whether the offset is a translation, and the members may have applied their reset policy before it. */
     boolean mayHaveStartedWithoutOffset() {
         return imported && membersPrecedeFirstOffset;
-    }
-
-    Lineage getRemovedLineage() {
-        return removedLineage;
     }
 
     /** Records that the last member has left. The recent commits were the members', not those of an {@code assign()} consumer. */
@@ -729,7 +722,6 @@ public final class PositionState {
 
     /** Records that the offset is removed at {@code timestampMs}. No offset expires within {@code minLifetimeMs}. */
     void recordRemoval(long timestampMs, long minLifetimeMs) {
-        removedLineage = lineage == null ? removedLineage : lineage;
         translationDeleted |= imported
                 && translationTimestampMs > 0
                 && timestampMs >= translationTimestampMs
