@@ -1,5 +1,9 @@
 package io.sitemirror.worker.testing;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.security.auth.SecurityProtocol;
@@ -24,6 +28,7 @@ public final class EmbeddedKafka implements AutoCloseable {
     public EmbeddedKafka(int brokerCount, Map<String, String> brokerProperties, SecurityProtocol protocol) {
         this.protocol = protocol;
         TestKitNodes nodes = new TestKitNodes.Builder()
+                .setBaseDirectory(createBaseDirectory())
                 .setBrokerSecurityProtocol(protocol)
                 .setControllerSecurityProtocol(protocol)
                 .setNumControllerNodes(1)
@@ -56,6 +61,15 @@ public final class EmbeddedKafka implements AutoCloseable {
             shared = new EmbeddedKafka(1, Map.of());
         }
         return shared;
+    }
+
+    /** A shutdown hook deletes Kafka's default directory, and the shared broker then halts the JVM with exit code 1. */
+    private static Path createBaseDirectory() {
+        try {
+            return Files.createTempDirectory(Path.of("target").toAbsolutePath(), "kafka-");
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot create the brokers' base directory in target", e);
+        }
     }
 
     public KafkaClusterTestKit getCluster() {
