@@ -115,7 +115,6 @@ final class Worker {
                 new PositionsClient(transport, site, List.of(addresses.advertised()))::findUnmatchedTopics,
                 problems));
         OffsetSyncs offsetSyncs = register(OffsetSyncs.start(config, clients, internalTopics, catalog, problems));
-        offsetSyncs.followAssignments(site, membership);
         StripedTransport dataTransport = new StripedTransport(transport);
         Sink sink = register(Sink.start(
                 site,

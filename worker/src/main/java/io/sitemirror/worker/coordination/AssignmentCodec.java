@@ -15,10 +15,7 @@ import java.util.Set;
 
 /** Converts assignments and member metadata to and from their Protobuf messages. */
 final class AssignmentCodec {
-    /**
-     * A starting worker claims the leadership with this generation. An earlier release's assignor takes it for the newest
-     * claim, and so hands topic administration to an upgraded worker. This release ignores it.
-     */
+    /** A starting worker of release 023d4171 claims the leadership with this generation. The claim is ignored. */
     private static final int UPGRADE_CLAIM_GENERATION = Integer.MAX_VALUE;
 
     private AssignmentCodec() {}
@@ -61,10 +58,6 @@ final class AssignmentCodec {
                 .setDisconnected(member.connectivityPenalty() == ConnectivityMonitor.DISCONNECTED_PENALTY)
                 .setConnectivityPenalty(member.connectivityPenalty());
         member.ownedShards().forEach((pool, shards) -> message.putOwnedShards(pool, encodeIndexes(shards)));
-        if (member.ownedShards().isEmpty()) {
-            message.setAssignmentGeneration(UPGRADE_CLAIM_GENERATION)
-                    .putOwnedShards(ShardPools.LEADER, encodeIndexes(List.of(0)));
-        }
         return message.build().toByteArray();
     }
 

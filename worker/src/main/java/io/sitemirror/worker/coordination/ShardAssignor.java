@@ -85,17 +85,7 @@ final class ShardAssignor {
                                 .filter(member -> member.origins().contains(origin))
                                 .toList()));
         assignor.addPool(ShardPools.POSITION, identity.positionShardCount(), members);
-        int medianPenalty = getMedianPenalty(members);
-        // A leader of the first release shortens the retention of copies.
-        List<Member> upgradedMembers = members.stream()
-                .filter(member -> !member.worker().isLegacy()
-                        && member.connectivityPenalty() <= medianPenalty
-                        && member.connectivityPenalty() != ConnectivityMonitor.DISCONNECTED_PENALTY)
-                .toList();
-        boolean hasLegacyMember =
-                members.stream().anyMatch(member -> member.worker().isLegacy());
-        assignor.addPool(
-                ShardPools.LEADER, 1, hasLegacyMember && !upgradedMembers.isEmpty() ? upgradedMembers : members);
+        assignor.addPool(ShardPools.LEADER, 1, members);
         Map<String, List<WorkerInfo>> owners = new HashMap<>();
         assignor.pools.forEach(pool -> owners.put(pool.name, pool.assignFreeShards()));
         return ShardPools.toAssignment(
@@ -172,9 +162,6 @@ final class ShardAssignor {
         void retainOwnedShards() {
             Map<WorkerInfo, List<Integer>> claims = findValidClaims();
             limitColdWorkers(claims);
-            if (name.equals(ShardPools.POSITION)) {
-                limitLegacyWorkers(claims);
-            }
             int quota = shardCount / members.size();
             while (quota < shardCount && countShardsWithin(quota + 1) <= shardCount) {
                 quota++;
@@ -243,23 +230,6 @@ final class ShardAssignor {
                                         : shardCount),
                         Math::max);
             }
-        }
-
-        /** A worker of the first release would resume from its own older state, so it gains no shard beside an upgraded one. */
-        private void limitLegacyWorkers(Map<WorkerInfo, List<Integer>> claims) {
-            int upgradedCount = (int) members.stream()
-                    .filter(member -> !member.worker().isLegacy())
-                    .count();
-            if (upgradedCount == 0 || upgradedCount == members.size()) {
-                return;
-            }
-            int unownedCount =
-                    shardCount - claims.values().stream().mapToInt(List::size).sum();
-            int addedCount = (unownedCount + upgradedCount - 1) / upgradedCount;
-            shardLimits.replaceAll((worker, limit) -> {
-                int ownedCount = claims.getOrDefault(worker, List.of()).size();
-                return worker.isLegacy() ? ownedCount : Math.max(limit, ownedCount + addedCount);
-            });
         }
 
         /** Returns how many shards the members hold if each has {@code quota}, or its limit if that is lower. */

@@ -21,10 +21,6 @@ public record SiteAssignment(
         List<WorkerInfo> sourceOwners,
         Map<String, List<WorkerInfo>> sinkOwners,
         List<WorkerInfo> positionOwners) {
-    /** Returns whether the site is in a rolling upgrade from the first release, or has not begun it. */
-    public boolean hasLegacyWorkers() {
-        return workers.stream().anyMatch(WorkerInfo::isLegacy);
-    }
 
     /** Returns the shard of an origin partition. Fencing depends on it, so the function is a stored format. */
     public static int getShard(String originTopic, int partition, int shardCount) {

@@ -9,7 +9,7 @@ import io.sitemirror.worker.config.HostPort;
  * @param incarnation a random number that differs after every restart
  */
 public record WorkerInfo(HostPort address, long incarnation) {
-    /** The tag is part of the incarnation, because a legacy leader drops unknown fields from the assignment. */
+    /** Workers of release 023d4171 assign no position shards to a worker whose incarnation has another tag. */
     private static final long FORMAT_TAG = 0x534D02;
 
     private static final int RANDOM_BIT_COUNT = 40;
@@ -18,10 +18,5 @@ public record WorkerInfo(HostPort address, long incarnation) {
     public static WorkerInfo create(HostPort address, long randomBits) {
         return new WorkerInfo(
                 address, (FORMAT_TAG << RANDOM_BIT_COUNT) | (randomBits & ((1L << RANDOM_BIT_COUNT) - 1)));
-    }
-
-    /** Returns whether the worker runs the first release, which reads only format version 1. */
-    public boolean isLegacy() {
-        return incarnation >>> RANDOM_BIT_COUNT != FORMAT_TAG;
     }
 }

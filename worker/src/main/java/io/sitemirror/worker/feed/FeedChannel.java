@@ -121,9 +121,7 @@ final class FeedChannel implements ConnectionHandler {
     private void startSession() {
         session = new FeedSession(connection, scheduler, creditPool, this::reportOriginProblems);
         streams.forEach(session::addStream);
-        if (!worker.isLegacy()) {
-            endOffsetPoller = new EndOffsetPoller(scheduler, streams, this::connectForEndOffsets)::close;
-        }
+        endOffsetPoller = new EndOffsetPoller(scheduler, streams, this::connectForEndOffsets)::close;
     }
 
     private ReconnectingConnection connectForEndOffsets(ConnectionHandler handler) {

@@ -1,7 +1,6 @@
 package io.sitemirror.worker.position;
 
 import io.sitemirror.worker.coordination.Membership;
-import io.sitemirror.worker.coordination.SiteAssignment;
 import io.sitemirror.worker.coordination.WorkerInfo;
 import io.sitemirror.worker.position.commit.TransactionScheduler;
 import io.sitemirror.worker.position.exchange.CheckpointUpdater;
@@ -73,7 +72,6 @@ final class ShardSupervisor {
     /** When this worker got its first assignment, or one of its shards last found that the site had restarted. */
     private long siteReturnTimeMs;
 
-    private boolean legacyWorkersPresent = true;
     private volatile boolean importPending = true;
 
     ShardSupervisor(
@@ -102,7 +100,6 @@ final class ShardSupervisor {
                 assigned ? firstAssignmentNanos : context.scheduler().getNanoTime();
         siteReturnTimeMs = assigned ? siteReturnTimeMs : context.scheduler().getCurrentTimeMillis();
         assigned = true;
-        updateLegacyWorkers();
         List<ShardId> assignedShards = findAssignedShards(owners);
         for (Task task : List.copyOf(tasks.values())) {
             if (!assignedShards.contains(task.id)) {
@@ -134,7 +131,6 @@ final class ShardSupervisor {
     /** Begins or continues a tick, and returns the shards that have run. */
     List<PositionShard> runTickSlice(Duration refreshInterval) {
         transactionScheduler.runTick();
-        updateLegacyWorkers();
         long startNanos = context.scheduler().getNanoTime();
         boolean saturated = previousTickDurationNanos > LONG_TICK_NANOS;
         List<PositionShard> shards = new ArrayList<>();
@@ -174,11 +170,6 @@ final class ShardSupervisor {
     /** Returns whether a new shard has yet to import the positions of the other sites. Thread-safe. */
     boolean isImportPending() {
         return importPending;
-    }
-
-    private void updateLegacyWorkers() {
-        SiteAssignment assignment = membership.getAssignments().get().get(scope.site());
-        legacyWorkersPresent = assignment == null || assignment.hasLegacyWorkers();
     }
 
     private List<ShardId> findAssignedShards(List<WorkerInfo> owners) {
@@ -249,7 +240,7 @@ final class ShardSupervisor {
 
         private void startShard() {
             long ownerId = membership.getSelf().incarnation() + sessionCount++;
-            ShardSession session = new ShardSession(context, id, ownerId, () -> legacyWorkersPresent, this::onFailure);
+            ShardSession session = new ShardSession(context, id, ownerId, this::onFailure);
             shard = new PositionShard(
                     session, transactionScheduler, scope, waitingPositions, requestTick, onTranslated);
             updater = new CheckpointUpdater(shard.state, context.offsets(), context.scheduler());

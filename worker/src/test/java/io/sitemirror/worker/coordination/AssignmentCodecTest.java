@@ -3,6 +3,7 @@ package io.sitemirror.worker.coordination;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.worker.coordination.ShardAssignor.Member;
+import io.sitemirror.worker.proto.IndexList;
 import io.sitemirror.worker.proto.ShardAssignment;
 import io.sitemirror.worker.proto.WorkerMetadata;
 import io.sitemirror.worker.testing.DecoderFuzzer;
@@ -45,14 +46,16 @@ class AssignmentCodecTest {
     }
 
     @Test
-    void onlyAnEarlierReleaseSeesAStartingWorkersClaimToTheLeadership() throws IOException {
+    void ignoresTheLeadershipClaimOfAStartingWorkerOfThePreviousRelease() throws IOException {
         Member member = Member.of(assignment.leader(), Set.of("east"), null);
 
-        byte[] bytes = AssignmentCodec.encodeMember(member, 1);
+        byte[] bytes = WorkerMetadata.parseFrom(AssignmentCodec.encodeMember(member, 1)).toBuilder()
+                .setAssignmentGeneration(Integer.MAX_VALUE)
+                .putOwnedShards(
+                        ShardPools.LEADER, IndexList.newBuilder().addIndexes(0).build())
+                .build()
+                .toByteArray();
 
-        WorkerMetadata message = WorkerMetadata.parseFrom(bytes);
-        assertThat(message.getOwnedShardsMap()).containsOnlyKeys(ShardPools.LEADER);
-        assertThat(message.getAssignmentGeneration()).isEqualTo(Integer.MAX_VALUE);
         assertThat(AssignmentCodec.decodeMember(ByteBuffer.wrap(bytes))).isEqualTo(member);
     }
 }

@@ -2,7 +2,6 @@ package io.sitemirror.worker.coordination;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sitemirror.testing.KnownBug;
 import io.sitemirror.worker.config.HostPort;
 import io.sitemirror.worker.coordination.ShardAssignor.Member;
 import java.util.ArrayList;
@@ -75,62 +74,6 @@ class ShardAssignorTest {
                         .sinkOwners()
                         .get("harbor"))
                 .containsOnly(workers.get(1));
-    }
-
-    @Test
-    void upgradedWorkerTakesTheLeadershipFromTheFirstRelease() {
-        List<WorkerInfo> workers = new ArrayList<>(createWorkers(2));
-        SiteAssignment initial = assignShards(IDENTITY, workers, null);
-        WorkerInfo upgraded = WorkerInfo.create(new HostPort("127.0.0.1", 7409), 1);
-        workers.add(upgraded);
-
-        assertThat(assignShards(IDENTITY, workers, initial).leader()).isEqualTo(upgraded);
-    }
-
-    @Property(tries = 200)
-    void rollingUpgradeReturnsNoPositionShardToALegacyWorker(
-            @ForAll @IntRange(min = 2, max = 12) int workerCount, @ForAll Random random) {
-        List<WorkerInfo> workers = new ArrayList<>(createWorkers(workerCount));
-        Collections.shuffle(workers, random);
-        List<SiteAssignment> assignments = new ArrayList<>(List.of(assignShards(IDENTITY, workers, null)));
-
-        for (WorkerInfo legacy : List.copyOf(workers)) {
-            workers.remove(legacy);
-            assignments.add(assignShards(IDENTITY, workers, assignments.get(assignments.size() - 1)));
-            workers.add(WorkerInfo.create(legacy.address(), 0));
-            assignments.add(assignShards(IDENTITY, workers, assignments.get(assignments.size() - 1)));
-            if (workers.stream().filter(worker -> !worker.isLegacy()).count() > 1) {
-                // The upgraded worker restarts.
-                workers.remove(workers.size() - 1);
-                assignments.add(assignShards(IDENTITY, workers, assignments.get(assignments.size() - 1)));
-                workers.add(WorkerInfo.create(legacy.address(), 1));
-                assignments.add(assignShards(IDENTITY, workers, assignments.get(assignments.size() - 1)));
-            }
-        }
-
-        IntStream.range(0, IDENTITY.positionShardCount())
-                .forEach(shard -> assertThat(assignments)
-                        .map(assignment ->
-                                !assignment.positionOwners().get(shard).isLegacy())
-                        .isSorted());
-        assertBalanced(workers, assignments.get(assignments.size() - 1).positionOwners());
-    }
-
-    @Test
-    void failureOfTheOnlyUpgradedWorkerReturnsNoPositionShardToALegacyWorker() {
-        WorkerInfo legacy = createWorkers(1).get(0);
-        WorkerInfo upgraded = WorkerInfo.create(new HostPort("127.0.0.1", 7500), 0);
-        SiteAssignment before = assignShards(IDENTITY, List.of(legacy, upgraded), null);
-        int shard = before.positionOwners().indexOf(upgraded);
-
-        SiteAssignment after = assignShards(IDENTITY, List.of(legacy), before);
-
-        KnownBug.expectFailure(
-                "shard-returns-to-first-release",
-                "new owner",
-                () -> assertThat(after.positionOwners().get(shard))
-                        .as("new owner")
-                        .isNotEqualTo(legacy));
     }
 
     @Test

@@ -124,13 +124,17 @@ class UnavailableSyncsTest extends SyncScenario {
     }
 
     @Test
-    void legacyTopicAloneHasTheMapWhileLegacyWorkersRun() {
-        assertThat(site.cluster.getLog(new TopicPartition(SyncTopic.LEGACY_NAME, 0)))
-                .isNull();
-        sink.store.setLegacyWorkers(true);
+    void loadsTheMapFromTheTopicOfTheFirstRelease() {
+        assertThat(site.cluster.getLog(SyncTopic.LEGACY_SNAPSHOTS)).isNull();
         copyRecords(110, 120);
         site.advanceSeconds(1);
         sink.process.kill();
+        site.cluster.createTopic(SyncTopic.LEGACY_NAME, 2);
+        site.getSyncLog().getBatches(0, Integer.MAX_VALUE).stream()
+                .flatMap(batch -> batch.readRecords().stream())
+                .forEach(record -> site.cluster
+                        .getLog(record.key().remaining() == 1 ? SyncTopic.LEGACY_PROGRESS : SyncTopic.LEGACY_SNAPSHOTS)
+                        .appendRecords(List.of(record)));
         site.cluster.createTopic(SyncTopic.NAME, SyncTopic.PARTITION_COUNT);
         copy.deleteRecordsBefore(copy.getEndOffset());
 

@@ -9,7 +9,6 @@ import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.kafka.group.GroupRecord;
 import io.sitemirror.worker.position.session.ShardId;
 import io.sitemirror.worker.testing.SimulatedLog;
-import java.time.Duration;
 import java.util.List;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
@@ -150,28 +149,6 @@ class OwnerFencingTest extends CommitScenario {
                 .isNotNull();
         assertThat(shards).allMatch(PositionShard::isRunning);
         assertPositions(110, 110, 110);
-    }
-
-    @Test
-    void reloadsAfterTheEmptyTransactionOfALegacyOwner() {
-        List<PositionShard> shards = getRunningShards(east);
-        ProducerIdentity owner = findLastTranslator();
-        east.cluster
-                .createTransactionClient(mesh.simulation)
-                .initProducer(
-                        getShard().getTransactionalId(0),
-                        Duration.ofSeconds(15),
-                        legacyOwner -> {
-                            assertThat(legacyOwner.producerId()).isEqualTo(owner.producerId());
-                            east.coordinator.getLog(GroupRecord.TOPIC, GROUP).appendMarker(legacyOwner, true);
-                        },
-                        failure -> {
-                            throw failure;
-                        });
-
-        mesh.advanceSeconds(1);
-
-        assertThat(shards).anyMatch(shard -> !shard.isRunning());
     }
 
     private ShardId getShard() {

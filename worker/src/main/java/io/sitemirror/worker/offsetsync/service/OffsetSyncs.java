@@ -2,8 +2,6 @@ package io.sitemirror.worker.offsetsync.service;
 
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.config.StartPosition;
-import io.sitemirror.worker.coordination.Membership;
-import io.sitemirror.worker.coordination.SiteAssignment;
 import io.sitemirror.worker.kafka.KafkaClients;
 import io.sitemirror.worker.kafka.KafkaEventLoop;
 import io.sitemirror.worker.kafka.MetadataLeaderEpochs;
@@ -78,14 +76,6 @@ public final class OffsetSyncs implements AutoCloseable {
         recorder.setStartsAtEarliest(copy ->
                 config.get().topics().getRule(copy.origin().name()).start().equals(StartPosition.EARLIEST));
         return recorder;
-    }
-
-    /** Also writes the first release's topic whenever {@code site} has a worker of that release. */
-    public void followAssignments(String site, Membership membership) {
-        membership.getAssignments().subscribe(eventLoop, assignments -> {
-            SiteAssignment assignment = assignments.get(site);
-            store.setLegacyWorkers(assignment != null && assignment.hasLegacyWorkers());
-        });
     }
 
     /** Returns a translator for the thread of {@code callerLoop}, to which {@code reader} belongs. */

@@ -38,8 +38,6 @@ public final class BrokerSyncTopic implements SyncTopic {
     /** Small segments bound what a restarted worker reads. */
     private static final int SEGMENT_BYTES = 1 << 20;
 
-    private static final int LEGACY_SEGMENT_BYTES = 8 << 20;
-
     /** Lets running workers read each progress batch. */
     private static final String COMPACTION_LAG_MS = "15000";
 
@@ -85,7 +83,6 @@ public final class BrokerSyncTopic implements SyncTopic {
             }));
             return;
         }
-        boolean legacy = name.equals(LEGACY_NAME);
         Map<String, String> configs = name.equals(GAPS.topic())
                 ? Map.of(
                         TopicConfig.SEGMENT_BYTES_CONFIG,
@@ -94,7 +91,7 @@ public final class BrokerSyncTopic implements SyncTopic {
                         "1")
                 : Map.of(
                         TopicConfig.SEGMENT_BYTES_CONFIG,
-                        Integer.toString(legacy ? LEGACY_SEGMENT_BYTES : SEGMENT_BYTES),
+                        Integer.toString(SEGMENT_BYTES),
                         TopicConfig.MIN_COMPACTION_LAG_MS_CONFIG,
                         COMPACTION_LAG_MS);
         FaultHandler.guardStage(internalTopics

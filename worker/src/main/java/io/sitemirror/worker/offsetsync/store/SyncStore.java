@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Compaction keeps a key's last record, which may be a zombie's. Every worker that reads an outdated snapshot
  * therefore appends the newest one again, as it does for all copies of a partition that is truncated or recreated.
  *
- * <p>The first release's topic is read if it exists, and written while the site has a worker of that release.
+ * <p>The first release's topic is read if it exists, and never written.
  */
 public final class SyncStore {
     public static final Duration CLEANUP_INTERVAL = Duration.ofHours(1);
@@ -69,14 +69,10 @@ public final class SyncStore {
     /** The version of each copy's newest snapshot in its shard. */
     private final Map<CopyId, SyncVersion> shardVersions = new ConcurrentHashMap<>();
 
-    /** The last snapshots that this process wrote, for a worker of the first release that joins later. */
-    private final Map<CopyId, OffsetMap> ownSnapshots = new HashMap<>();
-
     /** Copies whose last snapshot in their shard is not their newest. */
     private final Set<CopyId> outdatedCopies = new HashSet<>();
 
     private Set<CopyId> deletedCopies = Set.of();
-    private boolean legacyWorkers;
     private volatile Duration progressInterval = Duration.ofMillis(MIN_PROGRESS_INTERVAL_MS);
     private int slotCount = RangeBlock.MAX_SLOT_COUNT;
 
@@ -93,13 +89,7 @@ public final class SyncStore {
         shardReaders = new SyncTopicReaders(
                 SyncTopic.NAME, scheduler, reader, topic, problems, this::applyRecords, this::rewriteSnapshots);
         legacyReaders = new SyncTopicReaders(
-                SyncTopic.LEGACY_NAME,
-                scheduler,
-                reader,
-                topic,
-                problems,
-                this::applyRecords,
-                partition -> writeLegacySnapshots());
+                SyncTopic.LEGACY_NAME, scheduler, reader, topic, problems, this::applyRecords, partition -> {});
         gapSnapshots = new GapSnapshots(scheduler, reader, topic, problems, index, this::applyRecords);
         scheduler.execute(() -> {
             shardReaders.checkTopic(true);
@@ -132,21 +122,6 @@ public final class SyncStore {
                 SyncTopic.PARTITION_COUNT);
     }
 
-    /** Sets whether the site has a worker of the first release. */
-    public void setLegacyWorkers(boolean present) {
-        scheduler.execute(() -> {
-            if (present != legacyWorkers) {
-                legacyWorkers = present;
-                legacyReaders.checkTopic(present);
-                writeLegacySnapshots();
-                if (!present) {
-                    getWriter(SyncTopic.LEGACY_SNAPSHOTS).discardFailures();
-                    getWriter(SyncTopic.LEGACY_PROGRESS).discardFailures();
-                }
-            }
-        });
-    }
-
     /** Like {@link #runWhenCaughtUp}, but does not wait for a partition that has been read to its end once. */
     public void runWhenLoaded(int shard, Executor executor, Runnable task, Runnable onStall) {
         scheduler.execute(() -> waitForReaders(
@@ -175,12 +150,8 @@ public final class SyncStore {
 
     void writeSnapshot(int shard, CopyId copy, OffsetMap map) {
         scheduler.execute(() -> {
-            ownSnapshots.put(copy, map);
             getWriter(shard).writeSnapshot(copy, map);
             gapSnapshots.writeNewGaps(copy, map);
-            if (legacyWorkers) {
-                getWriter(SyncTopic.LEGACY_SNAPSHOTS).writeSnapshot(copy, map);
-            }
         });
     }
 
@@ -204,15 +175,8 @@ public final class SyncStore {
 
     /** One task appends to all shards, so that they share one request per broker. */
     void writeProgress(Map<Integer, List<Map.Entry<CopyId, SyncProgress>>> entriesByShard) {
-        scheduler.execute(() -> {
-            entriesByShard.forEach((shard, entries) -> getWriter(shard).writeProgress(entries));
-            if (legacyWorkers) {
-                getWriter(SyncTopic.LEGACY_PROGRESS)
-                        .writeProgress(entriesByShard.values().stream()
-                                .flatMap(List::stream)
-                                .toList());
-            }
-        });
+        scheduler.execute(() ->
+                entriesByShard.forEach((shard, entries) -> getWriter(shard).writeProgress(entries)));
     }
 
     void writeBlock(int shard, CopyId copy, RangeBlock block) {
@@ -321,15 +285,6 @@ public final class SyncStore {
                 .forEach(copy -> markOutdated(partition, copy));
     }
 
-    private void writeLegacySnapshots() {
-        if (legacyWorkers) {
-            ownSnapshots
-                    .entrySet()
-                    .removeIf(entry -> index.getSnapshot(entry.getKey()).isAfter(entry.getValue()));
-            ownSnapshots.forEach(getWriter(SyncTopic.LEGACY_SNAPSHOTS)::writeSnapshot);
-        }
-    }
-
     /** Rewrites the snapshot of {@code copy}, unless the remainder of the partition shows that another worker has. */
     private void markOutdated(TopicPartition partition, CopyId copy) {
         if (index.getSnapshot(copy).isAfter(OffsetMap.EMPTY) && outdatedCopies.add(copy)) {
@@ -350,7 +305,6 @@ public final class SyncStore {
         outdatedCopies.remove(copy);
         partitionsByCopy.remove(copy);
         shardVersions.remove(copy);
-        ownSnapshots.remove(copy);
     }
 
     /** Removes the syncs of the copies that were missing from the catalog in this run and the previous one. */

@@ -19,16 +19,11 @@ public interface SyncTopic {
     /** The topic of the first release, with all snapshots in one partition and all progress in another. */
     String LEGACY_NAME = "__sitemirror.offset-syncs";
 
-    int LEGACY_PARTITION_COUNT = 2;
     TopicPartition LEGACY_SNAPSHOTS = new TopicPartition(LEGACY_NAME, 0);
     TopicPartition LEGACY_PROGRESS = new TopicPartition(LEGACY_NAME, 1);
 
     static int getPartitionCount(String name) {
-        return switch (name) {
-            case NAME -> PARTITION_COUNT;
-            case LEGACY_NAME -> LEGACY_PARTITION_COUNT;
-            default -> 1;
-        };
+        return name.equals(NAME) ? PARTITION_COUNT : 1;
     }
 
     /** Passes the topic's ID to {@code onResult}, or null if it is missing and {@code create} is false. Retries. */

@@ -59,12 +59,6 @@ final class SyncWriter {
         append(SyncCodec.encodeBlockKey(copy, slot), SyncCodec.encodeBlock(block), () -> {});
     }
 
-    /** Ends the pending retries and the problem of a partition that no worker needs any more. */
-    void discardFailures() {
-        rewrites.clear();
-        updateProblem(null);
-    }
-
     void writeTombstones(CopyId copy, List<Integer> slots) {
         slots.forEach(slot -> append(SyncCodec.encodeBlockKey(copy, slot), null, () -> {}));
         append(SyncCodec.encodeKey(copy), null, () -> {});

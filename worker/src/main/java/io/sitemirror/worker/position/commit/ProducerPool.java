@@ -1,6 +1,5 @@
 package io.sitemirror.worker.position.commit;
 
-import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.kafka.group.CoordinatorReplicas;
 import io.sitemirror.worker.position.session.ShardClaim;
 import io.sitemirror.worker.position.session.ShardId;
@@ -62,7 +61,6 @@ public final class ProducerPool {
     /** When the shard was last seen loading. All shards of a takeover queue for their epochs until then. */
     private long loadingNanos;
 
-    private int idCount;
     private int stallCount;
 
     public ProducerPool(ShardSession session, ShardClaim claim, TransactionScheduler scheduler) {
@@ -82,14 +80,11 @@ public final class ProducerPool {
                 .removeIf(entry ->
                         session.getNanoTime() - entry.getValue() > EXCLUSION_NANOS && !isInitializing(entry.getKey()));
         CoordinatorReplicas currentReplicas = session.getContext().writer().getCoordinatorReplicas();
-        int currentIdCount = session.hasLegacyWorkers() ? ShardId.LEGACY_ID_COUNT : ID_COUNT;
         if (preferred == null
                 || recovered
-                || idCount != currentIdCount
                 || !replicas.equals(currentReplicas)
                 || stalledIds.containsKey(preferred.getIdIndex())) {
             replicas = currentReplicas;
-            idCount = currentIdCount;
             preferred = selectProducer();
         }
         loadingNanos = claim.isAcquired() ? loadingNanos : session.getNanoTime();
@@ -108,7 +103,7 @@ public final class ProducerPool {
         if (preferred != null && preferred.findIdentity() != null) {
             current = preferred;
         }
-        if (current == null || claim.isRenewing() || current.getIdIndex() >= idCount) {
+        if (current == null || claim.isRenewing()) {
             return null;
         }
         current.applyTimeout();
@@ -157,11 +152,6 @@ public final class ProducerPool {
         indexes.forEach(index -> getProducer(index).renewEpoch());
     }
 
-    /** Returns whether {@code batch} has an epoch that this owner has obtained or superseded. */
-    boolean coversEpoch(LogBatch batch) {
-        return producers.values().stream().anyMatch(producer -> producer.coversEpoch(batch));
-    }
-
     public void close() {
         reportedIds.forEach(id -> session.getContext().problems().clear(PROBLEM_KIND, id));
     }
@@ -176,7 +166,7 @@ public final class ProducerPool {
                 .toList();
         List<Integer> offsetsBrokers =
                 replicas.getOffsetsReplicas(session.getShard().index()).assigned();
-        return getProducer(IntStream.range(0, idCount)
+        return getProducer(IntStream.range(0, ID_COUNT)
                 .boxed()
                 .min(Comparator.<Integer, Boolean>comparing(stalledIds::containsKey)
                         .thenComparing(index -> stalledIds.containsKey(index) && isInitializing(index))

@@ -157,12 +157,9 @@ public final class ShardCommitter {
 
     public void applyMarker(LogBatch marker, List<PositionState> positions) {
         if (positions.isEmpty()) {
-            // A legacy owner claims a shard with an empty transaction.
-            if (marker.kind() == LogBatch.Kind.COMMIT_MARKER
-                    && !context.producers().coversEpoch(marker)) {
-                session.failAsFenced(session.getShard().getOffsetsPartition(), marker.baseOffset());
-            }
-        } else if (transaction != null && transaction.includesBatch(marker)) {
+            return;
+        }
+        if (transaction != null && transaction.includesBatch(marker)) {
             markerNanos = session.getNanoTime();
             transaction.applyMarker(marker);
         } else {

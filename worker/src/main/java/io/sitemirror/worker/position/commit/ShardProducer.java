@@ -2,7 +2,6 @@ package io.sitemirror.worker.position.commit;
 
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.TransactionClient;
-import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.kafka.fetch.ProducerState;
 import io.sitemirror.worker.position.session.ShardClaim;
 import io.sitemirror.worker.position.session.ShardSession;
@@ -41,7 +40,6 @@ final class ShardProducer {
     private final TransactionClient transactions;
     private final int idIndex;
     private State state = new Checking();
-    private @Nullable ProducerIdentity lastIdentity;
     private @Nullable KafkaException failure;
 
     ShardProducer(
@@ -87,13 +85,6 @@ final class ShardProducer {
         return failure;
     }
 
-    /** Returns whether {@code batch} has an epoch that this owner has obtained or superseded. */
-    boolean coversEpoch(LogBatch batch) {
-        return lastIdentity != null
-                && batch.producerId() == lastIdentity.producerId()
-                && batch.producerEpoch() <= lastIdentity.epoch();
-    }
-
     /** Obtains a new epoch, which aborts an open transaction. Does nothing if that is in progress. */
     void renewEpoch() {
         if (state instanceof Ready) {
@@ -123,7 +114,6 @@ final class ShardProducer {
                 requestedTimeout,
                 session.guardCallback(identity -> {
                     scheduler.recordCompletion(startNanos);
-                    lastIdentity = identity;
                     failure = null;
                     state = new Checking();
                     claim.addProducer(identity.producerId(), idIndex);

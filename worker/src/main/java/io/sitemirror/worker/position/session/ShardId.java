@@ -10,7 +10,7 @@ import org.apache.kafka.common.TopicPartition;
 public record ShardId(int index, int count) {
     public static final String STATE_TOPIC = TopicNames.INTERNAL_PREFIX + "checkpoints";
 
-    /** Legacy workers use, and recognize the translations of, only the first transactional IDs. */
+    /** A producer ID that the first release stored belongs to one of this many first transactional IDs. */
     public static final int LEGACY_ID_COUNT = 2;
 
     private static final String NAME_PREFIX = TopicNames.INTERNAL_PREFIX + "positions.";

@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.kafka.common.IsolationLevel;
@@ -34,21 +33,14 @@ public final class ShardSession {
     private final ShardId shard;
     private final String controlGroup;
     private final long ownerId;
-    private final BooleanSupplier hasLegacyWorkers;
     private final Consumer<KafkaException> onFailure;
     private boolean closed;
 
     /** {@code ownerId} differs from that of every other session of the shard. */
-    public ShardSession(
-            ShardContext context,
-            ShardId shard,
-            long ownerId,
-            BooleanSupplier hasLegacyWorkers,
-            Consumer<KafkaException> onFailure) {
+    public ShardSession(ShardContext context, ShardId shard, long ownerId, Consumer<KafkaException> onFailure) {
         this.context = context;
         this.shard = shard;
         this.ownerId = ownerId;
-        this.hasLegacyWorkers = hasLegacyWorkers;
         this.onFailure = onFailure;
         controlGroup = shard.findControlGroup();
     }
@@ -71,11 +63,6 @@ public final class ShardSession {
 
     public long getNanoTime() {
         return context.scheduler().getNanoTime();
-    }
-
-    /** Returns whether a worker of the first release may be the next owner. */
-    public boolean hasLegacyWorkers() {
-        return hasLegacyWorkers.getAsBoolean();
     }
 
     /** Reads {@code partition} uncommitted until the session ends. */

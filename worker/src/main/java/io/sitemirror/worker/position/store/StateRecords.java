@@ -11,8 +11,8 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * The key spaces of a state partition. Current workers prefix the codec's keys, so compaction keeps the transactional
- * records of a legacy worker, which resumes from them if the shard returns to it during a rolling upgrade.
+ * The key spaces of a state partition. The codec's keys have a prefix. Without it, they are the transactional records of
+ * the first release, which an owner copies and then deletes.
  */
 final class StateRecords {
     static final ByteString CLAIM_KEY = ByteString.copyFrom(new byte[] {3, 0});

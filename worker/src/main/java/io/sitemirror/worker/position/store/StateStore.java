@@ -99,7 +99,7 @@ public final class StateStore {
             pendingSnapshot.onDurable().run();
             pendingSnapshot = null;
         }
-        if (!legacyRecordsDeleted && partition.isDurable() && !session.hasLegacyWorkers()) {
+        if (!legacyRecordsDeleted && partition.isDurable()) {
             legacyRecordsDeleted = true;
             partition.deleteKeys(StateRecords::isLegacyKey);
             partition.sendChanges();

@@ -40,7 +40,6 @@ class ShardSessionTest {
                 new ShardContext(simulation, cluster.createLogReader(simulation), null, null, null, null, null, null),
                 shard,
                 1,
-                () -> false,
                 failures::add);
         session.openCursor(shard.getOffsetsPartition(), 0, chunk -> {
             throw new IllegalStateException("injected fault");
