@@ -54,6 +54,8 @@ final class BatchCompressor {
                     : compressWithNewState(records, codec, buffer);
         } catch (IOException | RuntimeException e) {
             // The LZ4 stream may still hold bytes of this batch, which must not reach the next one.
+            // The zstd context is native memory, which the garbage collector does not free.
+            INSTANCE.get().zstd.close();
             INSTANCE.remove();
             throw new IllegalStateException("Compressing a batch with " + codec + " failed: " + e, e);
         }
