@@ -1,6 +1,9 @@
 package io.sitemirror.worker.offsetsync;
 
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.history.HistoryEntry;
+import io.sitemirror.worker.history.HistoryPosition;
+import io.sitemirror.worker.history.OriginHistory;
 import io.sitemirror.worker.proto.AdoptedRecord;
 import io.sitemirror.worker.proto.CopyEnd;
 import io.sitemirror.worker.proto.EndedEpoch;
@@ -151,6 +154,39 @@ public interface OffsetTranslator {
             long readEndOffset) {
         return toLocal(partition, position, gaps, groupOffset);
     }
+
+    /**
+     * Returns what this site knows about the histories of the partition's origin, or null while that is being loaded.
+     * It orders positions with different history IDs.
+     */
+    default @Nullable OriginHistory findHistory(TopicPartition partition) {
+        return OriginHistory.EMPTY;
+    }
+
+    /**
+     * Adds the history ID to {@code position}, which is the conversion of the local {@code offset}. The ID is
+     * {@link HistoryEntry#NO_ID} if the record before the position has none.
+     */
+    default @Nullable HistoryPosition identifyPosition(TopicPartition partition, long offset, OriginPosition position) {
+        return HistoryPosition.of(position, HistoryEntry.NO_ID);
+    }
+
+    /**
+     * Like {@link #toLocal(TopicPartition, OriginPosition, List, long, long)}, but passes no record that the history of
+     * {@code position} lacks. If its ID is unknown here, the result is {@code UNVALIDATED}, at {@code groupOffset} or
+     * the log start.
+     */
+    default @Nullable LocalPosition translatePosition(
+            TopicPartition partition,
+            HistoryPosition position,
+            @Nullable List<OriginGap> gaps,
+            long groupOffset,
+            long readEndOffset) {
+        return toLocal(partition, position.toOriginPosition(), gaps, groupOffset, readEndOffset);
+    }
+
+    /** Adds entries that arrived with another site's checkpoints. They order positions while the origin is unreachable. */
+    default void addHistoryEntries(TopicPartition partition, List<HistoryEntry> entries) {}
 
     /**
      * Returns whether conversions reflect every recreation of the partition's topic before {@code nanoTime} on the
