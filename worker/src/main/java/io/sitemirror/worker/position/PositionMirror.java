@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -271,6 +272,10 @@ final class PositionMirror {
     }
 
     private boolean checkImportDelays(List<PositionShard> shards) {
+        Set<Integer> overloadedShards = shards.stream()
+                .filter(PositionShard::isOverloaded)
+                .map(shard -> shard.getId().index())
+                .collect(Collectors.toSet());
         boolean behind = false;
         for (Map.Entry<String, Source> entry : sources.entrySet()) {
             Map<Integer, Long> translatedNanos = new HashMap<>();
@@ -281,7 +286,7 @@ final class PositionMirror {
             }
             Source source = entry.getValue();
             behind |= source.delayMonitor.checkShards(
-                    translatedNanos, source.importer.getContactNanos(), scheduler.getNanoTime());
+                    translatedNanos, overloadedShards, source.importer.getContactNanos(), scheduler.getNanoTime());
         }
         return behind;
     }

@@ -198,6 +198,11 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
         return restartDetected && store.getDurableProgress().getRestartTimeMs() != progress.getRestartTimeMs();
     }
 
+    /** Returns whether the last transaction left commits unsent. */
+    boolean isOverloaded() {
+        return phase instanceof Running running && running.committer().isOverloaded();
+    }
+
     /** Returns the write that has waited longest. */
     WriteDelay getLongestDelay() {
         WriteDelay offsetsDelay = phase instanceof Running running

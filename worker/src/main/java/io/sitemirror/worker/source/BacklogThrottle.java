@@ -4,8 +4,8 @@ import java.time.Duration;
 
 /**
  * Limits the rate at which one connection fetches its backlog, because that competes with positions for the workers and
- * the brokers. The limit falls quickly while positions are behind, and otherwise rises slowly, because their age shows an
- * overload only seconds later.
+ * the brokers. While positions are behind, the limit halves twice per second. If the backlog was running when they fell
+ * behind, it resumes at half its rate and accelerates. Otherwise it was not the cause, and its former limit applies again at once.
  *
  * <p>The limit has a floor, at which the backlog shrinks as fast as the producers write. However late positions are, a
  * recovery therefore takes about as long as the outage.
@@ -14,13 +14,17 @@ final class BacklogThrottle {
     static final long MIN_BYTES_PER_SECOND = 1 << 20;
     static final Duration FLOOR_INTERVAL = Duration.ofSeconds(5);
 
-    private static final double DECREASE_PER_SECOND = 0.5;
+    private static final double DECREASE_PER_SECOND = 0.25;
 
-    /** A low limit rises by the maximum factor, a medium one by the step, and a high one by the minimum factor. */
-    private static final double INCREASE_STEP_BYTES = 384 << 10;
+    private static final double RESUME_FACTOR = 0.5;
 
-    private static final double MAX_INCREASE_PER_SECOND = 1.2;
-    private static final double MIN_INCREASE_PER_SECOND = 1.05;
+    /** The limit rises by the step or by the ratio per second, whichever is more. */
+    private static final double INCREASE_STEP_BYTES = 5e6;
+
+    private static final double INCREASE_RATIO = 0.25;
+
+    /** After an outage, a connection can start its backlog before a worker reports the age that the outage has left. */
+    private static final long STARTUP_NANOS = Duration.ofSeconds(3).toNanos();
 
     /** Keeps the floor low during a connection's first import, and steady during a burst. */
     private static final double MAX_FLOOR_FACTOR = 1.5;
@@ -32,6 +36,11 @@ final class BacklogThrottle {
     /** The bytes of backlog fetches, decayed with a time constant of one second. */
     private double recentBytesPerSecond;
 
+    /** The limit that applies once positions are no longer behind. */
+    private double resumeBytesPerSecond;
+
+    private final long startNanos;
+    private boolean yielding;
     private long updateNanos;
     private long intervalStartNanos;
     private double intervalLaggingWriteBytes;
@@ -40,6 +49,7 @@ final class BacklogThrottle {
     private long fetchedOffsetCount;
 
     BacklogThrottle(long nowNanos) {
+        startNanos = nowNanos;
         updateNanos = nowNanos;
         intervalStartNanos = nowNanos;
     }
@@ -48,9 +58,23 @@ final class BacklogThrottle {
         double elapsedSeconds = (nowNanos - updateNanos) / 1e9;
         updateNanos = nowNanos;
         recentBytesPerSecond *= Math.exp(-elapsedSeconds);
-        double adjustedBytesPerSecond = positionsBehind
-                ? Math.min(recentBytesPerSecond, bytesPerSecond * Math.pow(DECREASE_PER_SECOND, elapsedSeconds))
-                : bytesPerSecond * Math.pow(getIncreasePerSecond(), elapsedSeconds);
+        double adjustedBytesPerSecond;
+        if (positionsBehind) {
+            if (!yielding) {
+                boolean backlogRunning =
+                        recentBytesPerSecond > floorBytesPerSecond && nowNanos - startNanos > STARTUP_NANOS;
+                resumeBytesPerSecond = backlogRunning ? recentBytesPerSecond * RESUME_FACTOR : bytesPerSecond;
+            }
+            adjustedBytesPerSecond =
+                    Math.min(recentBytesPerSecond, bytesPerSecond * Math.pow(DECREASE_PER_SECOND, elapsedSeconds));
+        } else if (yielding) {
+            adjustedBytesPerSecond = Math.max(bytesPerSecond, resumeBytesPerSecond);
+        } else {
+            adjustedBytesPerSecond = Math.max(
+                    bytesPerSecond + INCREASE_STEP_BYTES * elapsedSeconds,
+                    bytesPerSecond * Math.pow(1 + INCREASE_RATIO, elapsedSeconds));
+        }
+        yielding = positionsBehind;
         // After a long pause of the process, the product of no limit and the decrease is NaN.
         bytesPerSecond = adjustedBytesPerSecond > floorBytesPerSecond ? adjustedBytesPerSecond : floorBytesPerSecond;
         availableBytes = Double.isInfinite(bytesPerSecond)
@@ -94,10 +118,5 @@ final class BacklogThrottle {
         intervalLaggingWriteBytes = 0;
         intervalTotalWriteBytes = 0;
         intervalStartNanos = nowNanos;
-    }
-
-    private double getIncreasePerSecond() {
-        return Math.max(
-                MIN_INCREASE_PER_SECOND, Math.min(1 + INCREASE_STEP_BYTES / bytesPerSecond, MAX_INCREASE_PER_SECOND));
     }
 }

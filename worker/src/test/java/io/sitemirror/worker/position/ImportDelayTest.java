@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sitemirror.worker.position.exchange.ImportDelayMonitor;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** When a worker asks backlogs to yield. */
@@ -25,23 +27,50 @@ class ImportDelayTest extends PositionScenario {
     }
 
     @Test
+    void positionsAreNotBehindWhileReplicationIsSlow() {
+        east.cluster.setReplicationDelay(Duration.ofMillis(250));
+        for (int position = 1; position <= 3; position++) {
+            north.commitPosition(GROUP, ORIGIN, position);
+            assertThat(isEverBehind(east)).isFalse();
+            assertThat(east.fetchPosition(GROUP, ORIGIN)).isEqualTo(position);
+        }
+    }
+
+    @Test
+    void positionsAreBehindWhileCommitsQueueAlthoughNoneIsOld() {
+        east.coordinator.serviceTime = Duration.ofMillis(8);
+        IntStream.range(0, 300).forEach(index -> north.commitPosition("group-" + index, ORIGIN, 100));
+        assertThat(isEverBehind(east, Duration.ofSeconds(4))).isTrue();
+
+        mesh.advanceSeconds(3);
+        assertThat(isEverBehind(east)).isFalse();
+    }
+
+    @Test
     void stalledShardStopsCountingAndHidesNoOther() {
         ImportDelayMonitor monitor = new ImportDelayMonitor();
         assertThat(checkBesideStalledShard(monitor, 0, 0)).isTrue();
         assertThat(checkBesideStalledShard(monitor, 14, 14)).isTrue();
         assertThat(checkBesideStalledShard(monitor, 16, 16)).isFalse();
-        assertThat(checkBesideStalledShard(monitor, 16, 20)).isTrue();
+        assertThat(checkBesideStalledShard(monitor, 16, 22)).isTrue();
     }
 
     private static boolean checkBesideStalledShard(ImportDelayMonitor monitor, int translatedSeconds, int nowSeconds) {
         long nowNanos = SECONDS.toNanos(nowSeconds);
         return monitor.checkShards(
-                Map.of(0, ImportDelayMonitor.NOT_IMPORTED, 1, SECONDS.toNanos(translatedSeconds)), nowNanos, nowNanos);
+                Map.of(0, ImportDelayMonitor.NOT_IMPORTED, 1, SECONDS.toNanos(translatedSeconds)),
+                Set.of(),
+                nowNanos,
+                nowNanos);
     }
 
     private boolean isEverBehind(SimulatedSite site) {
+        return isEverBehind(site, Duration.ofSeconds(10));
+    }
+
+    private boolean isEverBehind(SimulatedSite site, Duration duration) {
         boolean behind = false;
-        for (int step = 0; step < 500; step++) {
+        for (long elapsedMs = 0; elapsedMs < duration.toMillis(); elapsedMs += 20) {
             mesh.simulation.advanceTime(Duration.ofMillis(20));
             behind |= site.workers.stream().anyMatch(worker -> worker.mirror.arePositionsBehind());
         }

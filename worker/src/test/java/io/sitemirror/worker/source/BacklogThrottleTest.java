@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sitemirror.testing.KnownBug;
 import io.sitemirror.worker.source.DataLaneFixture.Subscriber;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
@@ -19,6 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class BacklogThrottleTest {
     private static final byte[] VALUE = new byte[20_000];
     private static final int MIN_RECORDS_PER_SECOND = (int) (BacklogThrottle.MIN_BYTES_PER_SECOND / VALUE.length);
+    private static final long LINK_BYTES_PER_SECOND = 40_000_000;
     private static final int SKEWED_PARTITION_COUNT = 1000;
     private static final int SKEWED_RECORDS_PER_SECOND = 250;
 
@@ -54,31 +56,67 @@ class BacklogThrottleTest {
 
         targetPositionsBehind = false;
         lane.originPositionsBehind = false;
-        lane.advanceMillis(4000);
-        assertThat(lagging.timestamps.size())
-                .as("records 4 s after the positions have caught up")
-                .isLessThan(20 * MIN_RECORDS_PER_SECOND);
-        lane.advanceMillis(12_000);
+        lane.advanceMillis(1500);
         assertThat(lagging.timestamps).hasSize(3000);
     }
 
-    /** The age of positions shows an overload about 5 s after its start. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void backlogTakesTheWholeLinkAfterTheFirstImport(int unreportedSeconds) {
+        ThrottledLink link = new ThrottledLink();
+        link.fetchFor(unreportedSeconds, false);
+        link.fetchFor(3, true);
+        assertThat(link.fetchFor(1, true)).isLessThan(LINK_BYTES_PER_SECOND / 5);
+        assertThat(link.fetchFor(1, false)).isEqualTo(LINK_BYTES_PER_SECOND);
+    }
+
     @Test
-    void highLimitRisesByLessThanAThirdInFiveSeconds() {
-        BacklogThrottle throttle = new BacklogThrottle(0);
-        List<Long> highRates = new ArrayList<>();
-        for (int second = 1; second <= 60 && highRates.size() <= 5; second++) {
-            throttle.updateLimit(second == 1, TimeUnit.SECONDS.toNanos(second));
-            long fetchedBytes = 0;
-            while (throttle.allowsFetch(0)) {
-                throttle.recordBacklogFetch(VALUE.length);
-                fetchedBytes += VALUE.length;
-            }
-            if (fetchedBytes > 8 * BacklogThrottle.MIN_BYTES_PER_SECOND) {
-                highRates.add(fetchedBytes);
-            }
+    void backlogThatWasRunningResumesAtHalfItsRate() {
+        ThrottledLink link = new ThrottledLink();
+        link.fetchFor(10, false);
+        link.fetchFor(8, true);
+        assertThat(link.fetchFor(1, true)).isLessThan(LINK_BYTES_PER_SECOND / 20);
+        assertThat(link.fetchFor(1, false)).isBetween(LINK_BYTES_PER_SECOND * 4 / 10, LINK_BYTES_PER_SECOND * 6 / 10);
+        link.fetchFor(3, false);
+        assertThat(link.fetchFor(1, false)).isEqualTo(LINK_BYTES_PER_SECOND);
+    }
+
+    /** The backlog and the positions share a capacity of half the link's rate. What exceeds it delays the positions. */
+    @Test
+    void lastingOverloadKeepsTheDelayOfPositionsBoundedAndUsesMostOfTheCapacity() {
+        long capacityBytesPerSecond = LINK_BYTES_PER_SECOND / 2;
+        ThrottledLink link = new ThrottledLink();
+        List<Double> delaysSeconds = new ArrayList<>(List.of(0.0, 0.0));
+        long fetchedBytes = 0;
+        for (int second = 0; second < 300; second++) {
+            long size = link.fetchFor(1, delaysSeconds.get(second) > 1);
+            fetchedBytes += size;
+            delaysSeconds.add(Math.max(0, delaysSeconds.get(second + 1) + (double) size / capacityBytesPerSecond - 1));
         }
-        assertThat((double) highRates.get(5) / highRates.get(0)).isBetween(1.2, 1.33);
+        assertThat(Collections.max(delaysSeconds)).isLessThan(5);
+        assertThat(fetchedBytes / 300).isGreaterThan(capacityBytesPerSecond / 2);
+    }
+
+    /** Fetches an endless backlog as fast as a throttle and {@link #LINK_BYTES_PER_SECOND} allow. */
+    private static final class ThrottledLink {
+        private static final int STEPS_PER_SECOND = 100;
+
+        private final BacklogThrottle throttle = new BacklogThrottle(0);
+        private long nowNanos;
+
+        /** Returns the fetched bytes. */
+        long fetchFor(int seconds, boolean positionsBehind) {
+            long fetchedBytes = 0;
+            for (int step = 0; step < seconds * STEPS_PER_SECOND; step++) {
+                nowNanos += TimeUnit.SECONDS.toNanos(1) / STEPS_PER_SECOND;
+                throttle.updateLimit(positionsBehind, nowNanos);
+                if (throttle.allowsFetch(0)) {
+                    throttle.recordBacklogFetch(LINK_BYTES_PER_SECOND / STEPS_PER_SECOND);
+                    fetchedBytes += LINK_BYTES_PER_SECOND / STEPS_PER_SECOND;
+                }
+            }
+            return fetchedBytes;
+        }
     }
 
     @Test

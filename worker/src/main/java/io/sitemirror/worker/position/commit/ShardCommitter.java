@@ -45,6 +45,7 @@ public final class ShardCommitter {
     private long catchUpEndNanos = Long.MIN_VALUE;
     private long progressNanos;
     private long markerNanos = Long.MIN_VALUE;
+    private boolean overloaded;
 
     /** The reader of {@code context} must have replayed the log. */
     public ShardCommitter(CommitContext context, ShardClaim claim) {
@@ -79,7 +80,9 @@ public final class ShardCommitter {
                         failure.toString());
                 nextTransactionNanos = Long.MIN_VALUE;
             }
-            writeOrder.recordUnsent(transaction.getUnsentPositions());
+            List<PositionState> unsentPositions = transaction.getUnsentPositions();
+            overloaded = failure == null && !unsentPositions.isEmpty();
+            writeOrder.recordUnsent(unsentPositions);
             onFinished.accept(transaction.isComplete());
             transaction = null;
             context.scheduler().releasePermit(session.getShard());
@@ -88,6 +91,11 @@ public final class ShardCommitter {
 
     public boolean hasTransaction() {
         return transaction != null;
+    }
+
+    /** Returns whether the last transaction finished without having sent all of its commits. */
+    public boolean isOverloaded() {
+        return overloaded;
     }
 
     /** Returns whether {@link #commitWrites} may be called. If so, it must be. */
@@ -112,6 +120,7 @@ public final class ShardCommitter {
     /** Begins a transaction unless {@code writes} is empty. The next follows sooner if {@code moreQueued}. */
     public void commitWrites(List<Write> writes, boolean moreQueued) {
         if (writes.isEmpty()) {
+            overloaded = false;
             progressNanos = session.getNanoTime();
             cancelPreparation();
             return;

@@ -3,14 +3,15 @@ package io.sitemirror.worker.position.exchange;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 
 /** Detects that the imports from one site are behind for a reason that less backlog traffic can remove. */
 public final class ImportDelayMonitor {
     /** The translated time of a shard that is loading or awaits its first import. */
     public static final long NOT_IMPORTED = Long.MIN_VALUE;
 
-    /** Above the age of an undisturbed site, and leaves most of the promised 10 s for catching up. */
-    private static final long MAX_AGE_NANOS = Duration.ofSeconds(2).toNanos();
+    /** An undisturbed site with replicated brokers reaches 3 s. This leaves half of the promised 10 s for catching up. */
+    private static final long MAX_AGE_NANOS = Duration.ofSeconds(5).toNanos();
 
     private static final long CONTACT_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
 
@@ -22,12 +23,17 @@ public final class ImportDelayMonitor {
     private final Map<Integer, Progress> progressByShard = new HashMap<>();
 
     /**
-     * Returns whether a shard is behind.
+     * Returns whether a shard is behind: too old, or unable to send all of its commits.
      *
      * @param translatedNanosByShard for each assigned shard, the time before which all of the site's commits are translated
+     * @param overloadedShards the shards whose last transaction left commits unsent, which shows an overload before the age does
      * @param contactNanos when the site last accepted a connection or answered a poll, which it does every second
      */
-    public boolean checkShards(Map<Integer, Long> translatedNanosByShard, long contactNanos, long nowNanos) {
+    public boolean checkShards(
+            Map<Integer, Long> translatedNanosByShard,
+            Set<Integer> overloadedShards,
+            long contactNanos,
+            long nowNanos) {
         long thresholdNanos = nowNanos - MAX_AGE_NANOS;
         if (contactNanos < nowNanos - CONTACT_TIMEOUT_NANOS) {
             progressByShard.clear();
@@ -38,8 +44,9 @@ public final class ImportDelayMonitor {
                 shard,
                 new Progress(translatedNanos, nowNanos),
                 (previous, current) -> current.translatedNanos() > previous.translatedNanos() ? current : previous));
-        return progressByShard.values().stream()
-                .anyMatch(progress -> progress.translatedNanos() < thresholdNanos
-                        && nowNanos - progress.advancedNanos() < STALL_TIMEOUT_NANOS);
+        return progressByShard.entrySet().stream()
+                .filter(entry -> nowNanos - entry.getValue().advancedNanos() < STALL_TIMEOUT_NANOS)
+                .anyMatch(entry -> entry.getValue().translatedNanos() < thresholdNanos
+                        || overloadedShards.contains(entry.getKey()));
     }
 }
