@@ -102,7 +102,8 @@ public final class CheckpointService implements AutoCloseable {
                     new BrokerGroupWriter(commitLoop),
                     translatorFactory.apply(eventLoop, logs),
                     problems);
-            PositionMirror mirror = new PositionMirror(site, context, transport, membership, config, catalog);
+            PositionMirror mirror = new PositionMirror(
+                    site, context, transport, membership, config, catalog, new LegacyEngine.Factory());
             mirror.refillGate.setReleaseListener(onRefillReleased);
             mirror.start();
             service.mirror = mirror;

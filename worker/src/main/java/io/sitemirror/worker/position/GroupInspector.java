@@ -32,14 +32,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Describes the groups of one running shard for the {@code positions} and {@code failover} commands. */
 final class GroupInspector {
-    private final PositionShard shard;
+    private final LegacyEngine shard;
     private final MirrorScope scope;
     private final OffsetTranslator offsets;
     private final long nowNanos;
     private final LogInspector logs;
     private final TopicCatalog catalog;
 
-    GroupInspector(PositionShard shard, OffsetTranslator offsets, TopicCatalog catalog, long nowNanos) {
+    GroupInspector(LegacyEngine shard, OffsetTranslator offsets, TopicCatalog catalog, long nowNanos) {
         this.shard = shard;
         this.catalog = catalog;
         this.offsets = offsets;

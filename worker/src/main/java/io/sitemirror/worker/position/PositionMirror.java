@@ -13,11 +13,9 @@ import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.position.exchange.ExportSession;
 import io.sitemirror.worker.position.exchange.ImportDelayMonitor;
 import io.sitemirror.worker.position.exchange.SiteImporter;
-import io.sitemirror.worker.position.model.Checkpoint;
 import io.sitemirror.worker.position.session.ShardContext;
+import io.sitemirror.worker.position.session.ShardPosition;
 import io.sitemirror.worker.position.state.MirrorScope;
-import io.sitemirror.worker.position.state.PositionState;
-import io.sitemirror.worker.position.state.ShardSummary;
 import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.runtime.Scheduler;
@@ -85,6 +83,7 @@ final class PositionMirror {
     private final Membership membership;
     private final ObservableValue<MirrorConfig> config;
     private final ObservableValue<TopicCatalog> catalog;
+    private final ShardEngine.Factory engines;
     private final ShardSupervisor supervisor;
     private final PositionsServer server;
     private final CopyEndClient copyEndClient;
@@ -104,7 +103,9 @@ final class PositionMirror {
             Transport transport,
             Membership membership,
             ObservableValue<MirrorConfig> config,
-            ObservableValue<TopicCatalog> catalog) {
+            ObservableValue<TopicCatalog> catalog,
+            ShardEngine.Factory engines) {
+        this.engines = engines;
         this.site = site;
         this.transport = new RelayTransport(site, transport, context.scheduler(), membership);
         this.membership = membership;
@@ -119,6 +120,7 @@ final class PositionMirror {
                 context,
                 membership,
                 MirrorScope.of(site, config.get(), catalog.get()),
+                engines,
                 tickTimer::requestTick,
                 this::countTranslation);
         server = new PositionsServer(site, this, context, transport, config, catalog);
@@ -208,7 +210,8 @@ final class PositionMirror {
                 .forEach(name -> sources.computeIfAbsent(
                         name,
                         unused -> new Source(
-                                new SiteImporter(transport, scheduler, site, name), scheduler.getNanoTime())));
+                                new SiteImporter(transport, scheduler, site, name, engines::decodeVersion),
+                                scheduler.getNanoTime())));
     }
 
     private void runTick() {
@@ -243,7 +246,7 @@ final class PositionMirror {
         exports.removeIf(ExportSession::isClosed);
         for (PositionShard shard : tickedShards) {
             if (shard.isRunning()) {
-                List<PositionState> changedPositions = shard.takePositionsToExport();
+                List<? extends ShardPosition> changedPositions = shard.engine.takePositionsToExport();
                 exports.forEach(export -> export.queueChanges(shard, changedPositions));
             }
         }
@@ -309,11 +312,11 @@ final class PositionMirror {
         int conflictCount = 0;
         long clampedCount = 0;
         for (PositionShard shard : shards) {
-            ShardSummary.SourceFigures figures = shard.summary.getFigures(name);
-            groupCount += figures.groups.size();
-            conflictCount += figures.conflictGroups.size();
-            clampedCount += figures.clampedCount;
-            unvalidatedNanos = Math.min(unvalidatedNanos, figures.getOldestUnvalidatedNanos());
+            ShardEngine.SourceFigures figures = shard.engine.getFigures(name);
+            groupCount += figures.groupCount();
+            conflictCount += figures.conflictGroupCount();
+            clampedCount += figures.clampedCount();
+            unvalidatedNanos = Math.min(unvalidatedNanos, figures.oldestUnvalidatedNanos());
             Long shardNanos = shard.getTranslatedNanos(name);
             translatedNanos = Math.min(translatedNanos, shardNanos == null ? source.translatedNanos : shardNanos);
             complete &= shardNanos != null;
@@ -322,8 +325,8 @@ final class PositionMirror {
         if (complete && !source.initialImportComplete) {
             source.snapshotNanos = Math.min(source.snapshotNanos, nowNanos);
             boolean pending = shards.stream()
-                    .flatMap(shard -> Stream.of(name, site).map(shard.summary::getFigures))
-                    .anyMatch(figures -> figures.getOldestPendingNanos() <= source.snapshotNanos);
+                    .flatMap(shard -> Stream.of(name, site).map(shard.engine::getOldestPendingNanos))
+                    .anyMatch(pendingNanos -> pendingNanos <= source.snapshotNanos);
             // After a short outage, the consumers that committed before it may have moved away.
             boolean imported = !pending && shards.stream().noneMatch(shard -> shard.isImportDeferred(startTimeMs));
             source.initialImportComplete = imported || nowNanos - source.snapshotNanos > MAX_READINESS_DELAY_NANOS;
@@ -339,8 +342,8 @@ final class PositionMirror {
                 .withValidationAge(TimeUnit.NANOSECONDS.toMillis(nowNanos - unvalidatedNanos));
     }
 
-    private void countTranslation(Checkpoint checkpoint) {
-        Source source = sources.get(checkpoint.getSite());
+    private void countTranslation(String sourceSite) {
+        Source source = sources.get(sourceSite);
         if (source != null) {
             source.translatedCount++;
         }

@@ -3,37 +3,24 @@ package io.sitemirror.worker.position;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.position.commit.CommitContext;
 import io.sitemirror.worker.position.commit.ProducerPool;
-import io.sitemirror.worker.position.commit.ReplayDetector;
 import io.sitemirror.worker.position.commit.ShardCommitter;
 import io.sitemirror.worker.position.commit.TransactionScheduler;
-import io.sitemirror.worker.position.commit.TranslationPlanner;
-import io.sitemirror.worker.position.commit.TranslationPlanner.Write;
-import io.sitemirror.worker.position.exchange.CheckpointInbox;
 import io.sitemirror.worker.position.exchange.ExchangeShard;
-import io.sitemirror.worker.position.exchange.ExportBatcher;
+import io.sitemirror.worker.position.exchange.ExchangeState;
 import io.sitemirror.worker.position.exchange.ImportProgress;
-import io.sitemirror.worker.position.ingest.CommitConverter;
 import io.sitemirror.worker.position.ingest.ShardReader;
-import io.sitemirror.worker.position.model.Checkpoint;
-import io.sitemirror.worker.position.model.TranslationState;
 import io.sitemirror.worker.position.session.ShardClaim;
 import io.sitemirror.worker.position.session.ShardContext;
 import io.sitemirror.worker.position.session.ShardId;
+import io.sitemirror.worker.position.session.ShardPosition;
 import io.sitemirror.worker.position.session.ShardSession;
 import io.sitemirror.worker.position.session.WriteDelay;
-import io.sitemirror.worker.position.state.ActivityDetector;
-import io.sitemirror.worker.position.state.ExpirySweep;
 import io.sitemirror.worker.position.state.MirrorScope;
-import io.sitemirror.worker.position.state.PositionState;
-import io.sitemirror.worker.position.state.ShardState;
-import io.sitemirror.worker.position.state.ShardSummary;
-import io.sitemirror.worker.position.state.WaitingPositions;
 import io.sitemirror.worker.position.store.ClampedStore;
 import io.sitemirror.worker.position.store.StateStore;
 import io.sitemirror.worker.proto.StoredShardProgress;
 import io.sitemirror.worker.runtime.Scheduler;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -58,7 +45,6 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
     /** Exceeds the usual time between two transactions. */
     private static final long LOOKUP_INTERVAL_NANOS = Duration.ofMillis(800).toNanos();
 
-    private static final long STORE_TIMEOUT_NANOS = Duration.ofMillis(800).toNanos();
     private static final int MAX_LOOKUP_POSITION_COUNT = 5_000;
 
     private sealed interface Phase {}
@@ -71,14 +57,9 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
     private record Running(ShardReader reader, ShardCommitter committer) implements Phase {}
 
     public final ShardId id;
-    public final ShardState state;
-    public final ShardSummary summary;
-    public final TranslationPlanner planner;
-    public final ActivityDetector activity;
-    public final CheckpointInbox inbox;
+    final ShardEngine engine;
     final ImportProgress importProgress = new ImportProgress();
 
-    private final ExportBatcher exportBatcher = new ExportBatcher();
     private final Scheduler scheduler;
     private final ShardSession session;
     private final ShardClaim claim;
@@ -86,13 +67,11 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
     private final StateStore store;
     private final ProducerPool producers;
     private final TransactionScheduler transactionScheduler;
-    private final CommitConverter converter;
     private final Runnable requestTick;
-    private final Consumer<Checkpoint> onTranslated;
+    private final Consumer<String> onTranslated;
     private final long startNanos;
     private Phase phase = new Loading(false, false);
     private StoredShardProgress progress = StoredShardProgress.getDefaultInstance();
-    private ExpirySweep sweep;
 
     /** The offset that the reader must reach before the inbox merges. It is the maximum until the broker answers. */
     private @Nullable Long barrierOffset;
@@ -112,9 +91,9 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
             ShardSession session,
             TransactionScheduler transactionScheduler,
             MirrorScope scope,
-            WaitingPositions waitingPositions,
+            ShardEngine.Factory engines,
             Runnable requestTick,
-            Consumer<Checkpoint> onTranslated) {
+            Consumer<String> onTranslated) {
         this.session = session;
         this.transactionScheduler = transactionScheduler;
         this.requestTick = requestTick;
@@ -124,25 +103,11 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
         scheduler = context.scheduler();
         startNanos = scheduler.getNanoTime();
         lookupNanos = startNanos;
-        state = new ShardState(scope, scheduler, waitingPositions);
-        summary = new ShardSummary(
-                context.problems(),
-                source -> Objects.requireNonNullElse(importProgress.getTranslatedNanos(source), startNanos));
-        activity = new ActivityDetector(scheduler);
-        planner = new TranslationPlanner(
-                state,
-                summary,
-                context.offsets(),
-                scheduler,
-                activity,
-                new ReplayDetector(session, state)::checkCommit);
-        inbox = new CheckpointInbox(state, planner, context.offsets());
+        engine = engines.createEngine(new ShardEngine.Context(session, this, importProgress, startNanos), scope);
         claim = new ShardClaim(session);
         producers = new ProducerPool(session, claim, transactionScheduler);
-        clampedStore = new ClampedStore(session, state, this::onUnclampedValuesStored);
-        store = new StateStore(session, claim, state, clampedStore, this::onStateLoaded, requestTick);
-        converter = new CommitConverter(state, context.offsets(), scheduler);
-        sweep = new ExpirySweep(state, scheduler, scheduler.getCurrentTimeMillis());
+        clampedStore = new ClampedStore(session, engine, this::onUnclampedValuesStored);
+        store = new StateStore(session, claim, engine, clampedStore, this::onStateLoaded, requestTick);
     }
 
     /**
@@ -160,8 +125,7 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
 
     void close() {
         session.close();
-        state.close();
-        summary.clearProblems();
+        engine.close();
         producers.close();
         if (phase instanceof Running running) {
             running.committer().close();
@@ -174,13 +138,8 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
     }
 
     @Override
-    public ShardState getState() {
-        return state;
-    }
-
-    @Override
-    public CheckpointInbox getInbox() {
-        return inbox;
+    public ExchangeState getState() {
+        return engine;
     }
 
     @Override
@@ -219,11 +178,7 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
 
     /** Returns the number of mirrored groups, if the shard is loaded. */
     OptionalLong countGroups() {
-        return phase instanceof Running
-                ? OptionalLong.of(state.groups.values().stream()
-                        .filter(group -> group.included)
-                        .count())
-                : OptionalLong.empty();
+        return phase instanceof Running ? OptionalLong.of(engine.countMirroredGroups()) : OptionalLong.empty();
     }
 
     @Override
@@ -233,13 +188,14 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
 
     @Override
     public long getMaxSilenceMs() {
-        return importProgress.getMaxSilenceMs(state.getScope().configuredSites().size() - 1, scheduler.getNanoTime());
+        return importProgress.getMaxSilenceMs(
+                engine.getScope().configuredSites().size() - 1, scheduler.getNanoTime());
     }
 
     @Override
     public long getOldestUnconvertedNanos() {
         // An update can be sent after another shard's slice of the tick, when this one has read further commits.
-        return Math.min(conversionNanos, converter.getOldestWaitingNanos());
+        return Math.min(conversionNanos, engine.getOldestUnconvertedNanos());
     }
 
     @Override
@@ -251,25 +207,13 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
     @Nullable
     public Long getTranslatedNanos(String source) {
         Long translatedNanos = importProgress.getTranslatedNanos(source);
-        return translatedNanos == null
-                ? null
-                : Math.min(translatedNanos, summary.getFigures(source).getOldestPendingNanos());
+        return translatedNanos == null ? null : Math.min(translatedNanos, engine.getOldestPendingNanos(source));
     }
 
     /** Returns whether a local commit made before {@code timeMs} is still to be replaced by a translation. */
     boolean isImportDeferred(long timeMs) {
-        Stream<PositionState> writtenPositions =
-                phase instanceof Running running ? running.committer().getWrittenPositions() : Stream.of();
-        return Stream.of(planner.getDeferredPositions().stream(), state.positionsToTranslate.stream(), writtenPositions)
-                .flatMap(positions -> positions)
-                .anyMatch(position -> position.getTranslationState() == TranslationState.ACTIVE
-                        && position.getOpenCommitCount() == 0
-                        && !activity.hasMembers(position)
-                        && position.getHistory().getTimeMs() < timeMs);
-    }
-
-    List<PositionState> takePositionsToExport() {
-        return exportBatcher.takeDuePositions(state.positionsToExport.drain(), scheduler.getNanoTime());
+        return engine.isImportDeferred(
+                timeMs, phase instanceof Running running ? running.committer().getWrittenPositions() : Stream.of());
     }
 
     @Override
@@ -303,7 +247,7 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
         ShardCommitter committer = running.committer();
         committer.runTick(saturated, importProgress::finishTransaction);
         updateSilentSites();
-        converter.convertCommits(conversionNanos, summary::checkGroup);
+        engine.convertCommits(conversionNanos);
         conversionNanos = Math.max(conversionNanos, reader.getCaughtUpNanos());
         boolean merged = !committer.hasTransaction() && mergeCheckpoints(reader);
         checkLeaderEpoch(reader);
@@ -338,7 +282,7 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
                         || progress.getTimeMs() < siteReturnTimeMs.getAsLong())) {
             restartDetected = true;
             if (progress.getCheckpointsReturned()) {
-                state.recovery.recordRestart(progress.getReadLeaderEpoch());
+                engine.recordRestart(progress.getReadLeaderEpoch());
             }
             progress = progress.toBuilder()
                     .setRestartLeaderEpoch(leaderEpoch)
@@ -346,16 +290,16 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
                     .setRestartTimeMs(scheduler.getCurrentTimeMillis())
                     .build();
         }
-        state.finishReplay();
+        engine.finishReplay();
         ShardReader reader = ((Replaying) phase).reader();
         CommitContext context = new CommitContext(
-                session, state, planner, reader, clampedStore, producers, transactionScheduler, onTranslated);
+                session, engine.getPlanner(), reader, clampedStore, producers, transactionScheduler, onTranslated);
         phase = new Running(reader, new ShardCommitter(context, claim));
         requestTick.run();
     }
 
     @Override
-    public void onTranslatorMarker(LogBatch marker, List<PositionState> positions) {
+    public void onTranslatorMarker(LogBatch marker, List<ShardPosition> positions) {
         ((Running) phase).committer().applyMarker(marker, positions);
     }
 
@@ -382,13 +326,12 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
     }
 
     private void updateSilentSites() {
-        for (String site : state.getScope().configuredSites()) {
+        for (String site : engine.getScope().configuredSites()) {
             long silenceMs = TimeUnit.NANOSECONDS.toMillis(scheduler.getNanoTime()
                     - Objects.requireNonNullElse(importProgress.getTranslatedNanos(site), startNanos));
             boolean silent = silenceMs > SILENCE_TIMEOUT_MS
-                    && !site.equals(state.getScope().site());
-            state.setSilence(site, silent ? silenceMs : null);
-            state.recovery.originReturns.updateSite(site, silent, scheduler.getCurrentTimeMillis());
+                    && !site.equals(engine.getScope().site());
+            engine.setSilence(site, silent ? silenceMs : null);
         }
     }
 
@@ -411,36 +354,29 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
     private void continueLookups() {
         if (scheduler.getNanoTime() - lookupNanos >= LOOKUP_INTERVAL_NANOS) {
             lookupNanos = scheduler.getNanoTime();
-            state.positionsToTranslate.stream()
-                    .limit(MAX_LOOKUP_POSITION_COUNT)
-                    .toList()
-                    .forEach(position -> position.getCheckpoints()
-                            .forEach(checkpoint -> planner.prefetchTranslation(position, checkpoint)));
+            engine.prefetchTranslations(MAX_LOOKUP_POSITION_COUNT);
         }
     }
 
     private void onStateLoaded(StoredShardProgress storedProgress, Set<Long> producerIds) {
         progress = storedProgress;
         loadedClampedLeaderEpoch = progress.hasClampedLeaderEpoch() ? progress.getClampedLeaderEpoch() : -1;
-        if (progress.getSweepTimeMs() != 0) {
-            sweep = new ExpirySweep(state, scheduler, progress.getSweepTimeMs());
-        }
         producerIds.forEach(producerId -> claim.addProducer(producerId, ShardClaim.UNKNOWN_ID_INDEX));
         continueLoading(new Loading(true, ((Loading) phase).claimFetched()));
     }
 
     private void continueLoading(Loading loading) {
         phase = loading.stateLoaded() && loading.claimFetched()
-                ? new Replaying(new ShardReader(session, claim, state, progress, this))
+                ? new Replaying(new ShardReader(session, claim, engine, progress, this))
                 : loading;
     }
 
     /** Merges the received checkpoints, and returns false while some wait for the local commits that precede them. */
     private boolean mergeCheckpoints(ShardReader reader) {
         if (barrierOffset == null) {
-            inbox.queueVersions();
-            importProgress.mergeReceived(!inbox.needsMarker());
-            if (inbox.needsMarker()) {
+            boolean needsMarker = engine.queueVersions();
+            importProgress.mergeReceived(!needsMarker);
+            if (needsMarker) {
                 barrierOffset = Long.MAX_VALUE;
                 session.findOffsetsHighWatermark(offset -> {
                     barrierOffset = offset;
@@ -449,7 +385,7 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
             }
         } else if (reader.getReadPosition().offset() >= barrierOffset) {
             barrierOffset = null;
-            inbox.mergeVersions();
+            engine.mergeVersions();
             importProgress.finishBarrier();
         }
         return barrierOffset == null;
@@ -457,7 +393,7 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
 
     private void beginTransactionIfDue(ShardCommitter committer, Duration refreshInterval, boolean saturated) {
         // One tick for the lookups lets a single request carry all offsets of a group.
-        boolean lookupStarted = inbox.takeLookupStarted();
+        boolean lookupStarted = engine.takeLookupStarted();
         if (!committer.tryPrepareTransaction()) {
             return;
         }
@@ -466,35 +402,20 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
             committer.cancelPreparation();
             return;
         }
-        if (hasImportedAllSites()) {
-            state.recovery.finishFirstImport();
-        }
-        sweep.runStep(refreshInterval);
-        activity.setLastRestart(progress.getRestartLeaderEpoch(), progress.getRestartTimeMs());
         lookupNanos = scheduler.getNanoTime();
         WriteDelay storeDelay = store.findDelay();
-        planner.setStoreStalled(
-                storeDelay != null && scheduler.getNanoTime() - storeDelay.startNanos() >= STORE_TIMEOUT_NANOS);
-        List<Write> writes = planWrites();
-        importProgress.beginTransaction(planner.getEvaluationCount(), state.positionsToTranslate.size());
-        if (writes.isEmpty()) {
+        ShardEngine.PlannedWrites planned = engine.planWrites(
+                new ShardEngine.PlanningRound(
+                        refreshInterval,
+                        progress,
+                        hasImportedAllSites(),
+                        storeDelay == null ? 0 : lookupNanos - storeDelay.startNanos()),
+                clampedStore);
+        importProgress.beginTransaction(planned.evaluationCount(), planned.queuedCount());
+        if (planned.writes().isEmpty()) {
             importProgress.finishTransaction(true);
         }
-        committer.commitWrites(writes, !state.positionsToTranslate.isEmpty());
-    }
-
-    /** Postpones each rewind until the unclamped value that precedes it is deleted. */
-    private List<Write> planWrites() {
-        List<Write> writes = new ArrayList<>();
-        for (Write write : planner.planWrites()) {
-            if (clampedStore.hasStaleValue(write.position(), write.checkpoint().position())) {
-                summary.setPending(write.position());
-                state.requestEvaluation(write.position());
-            } else {
-                writes.add(write);
-            }
-        }
-        return writes;
+        committer.commitWrites(List.copyOf(planned.writes()), planned.queuedCount() > 0);
     }
 
     private StoredShardProgress advanceProgress(ShardReader reader) {
@@ -503,7 +424,6 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
                 .setReadLeaderEpoch(reader.getReadPosition().leaderEpoch())
                 .setResumeOffset(reader.getResumeOffset())
                 .setTimeMs(scheduler.getCurrentTimeMillis())
-                .setSweepTimeMs(sweep.getStartTimeMs())
                 .setClampedLeaderEpoch(clampedStore.getLeaderEpoch())
                 .setCheckpointsReturned(progress.getCheckpointsReturned() || hasImportedAllSites())
                 .build();
@@ -511,7 +431,7 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
     }
 
     private boolean hasImportedAllSites() {
-        MirrorScope scope = state.getScope();
+        MirrorScope scope = engine.getScope();
         return scope.configuredSites().stream()
                 .allMatch(site -> site.equals(scope.site()) || importProgress.getTranslatedNanos(site) != null);
     }

@@ -13,8 +13,6 @@ import io.sitemirror.worker.link.Transport;
 import io.sitemirror.worker.position.query.GroupMatcher;
 import io.sitemirror.worker.position.query.QueryCircuitBreaker;
 import io.sitemirror.worker.position.session.ShardContext;
-import io.sitemirror.worker.position.state.GroupState;
-import io.sitemirror.worker.position.state.MirrorScope;
 import io.sitemirror.worker.position.wire.MessageCompression;
 import io.sitemirror.worker.proto.AdoptedRecord;
 import io.sitemirror.worker.proto.CopyEnd;
@@ -163,8 +161,7 @@ final class PositionsServer implements Requests.Handler {
     private PositionsResponse describeRefills(PositionsRequest request) {
         PositionsResponse.Builder response = PositionsResponse.newBuilder();
         for (PositionShard shard : mirror.getRunningShards()) {
-            new RefillInspector(shard, context.offsets(), context.scheduler().getNanoTime())
-                    .describeGroups(request.getRecreatedCopiesMap(), response);
+            shard.engine.describeRefills(request.getRecreatedCopiesMap(), response);
         }
         return response.build();
     }
@@ -175,63 +172,15 @@ final class PositionsServer implements Requests.Handler {
                 : matcher.selectGroups(
                         request.getGroupPattern(),
                         () -> mirror.getRunningShards().stream()
-                                .flatMap(shard -> shard.state.groups.keySet().stream())
+                                .flatMap(shard -> shard.engine.getGroupNames().stream())
                                 .toList());
         PositionsResponse.Builder response = PositionsResponse.newBuilder();
-        Set<String> groupsToResolve = Set.copyOf(request.getResolveGroupsList());
-        Set<String> sites = config.get().sites().keySet();
+        ShardEngine.GroupQuery query = new ShardEngine.GroupQuery(peerSite, request, selector, catalog.get());
         for (PositionShard shard : mirror.getRunningShards()) {
             response.addShards(shard.id.index());
-            GroupInspector inspector = new GroupInspector(
-                    shard, context.offsets(), catalog.get(), context.scheduler().getNanoTime());
-            if (!peerSite.equals(site)) {
-                response.addCopyReadersBuilder()
-                        .setSite(site)
-                        .addAllGroups(shard.state.groups.values().stream()
-                                .filter(group -> selector.test(group.name) && inspector.hasRunInCopy(group, peerSite))
-                                .map(group -> group.name)
-                                .toList());
-            }
-            for (GroupState group : shard.state.groups.values()) {
-                if (request.getIncludeMembers()
-                        && group.included
-                        && selector.test(group.name)
-                        && hasVisibleMembers(peerSite, group, shard.state.getScope())) {
-                    response.addGroupsBuilder()
-                            .setSite(site)
-                            .setGroup(group.name)
-                            .setActive(true);
-                }
-                if (!group.included
-                        || !selector.test(group.name)
-                        || !(peerSite.equals(site) || isVisibleTo(peerSite, group, shard.state.getScope()))
-                        || (group.positions.isEmpty() && !group.isShareGroup())) {
-                    continue;
-                }
-                if (groupsToResolve.contains(group.name)) {
-                    group.positions.values().forEach(shard.state::resolveConflict);
-                }
-                response.addGroups(
-                        peerSite.equals(site)
-                                ? inspector.describeTarget(group, sites, request.hasGroup())
-                                : inspector.describeSource(group, peerSite, request.getSeededTopicsList()));
-            }
+            shard.engine.describeGroups(query, response);
         }
         return response.build();
-    }
-
-    private static boolean hasVisibleMembers(String peerSite, GroupState group, MirrorScope scope) {
-        return group.getSubscribedTopics().stream()
-                .anyMatch(topic -> scope.findExportedOrigin(new TopicPartition(topic, 0), peerSite) != null);
-    }
-
-    /** A site still has the checkpoints that it received before their topic was deleted or excluded. */
-    private boolean isVisibleTo(String peerSite, GroupState group, MirrorScope scope) {
-        return scope.exportsGroup(group, peerSite)
-                || group.positions.values().stream()
-                        .anyMatch(position -> position.hasCheckpoints()
-                                && !scope.topics().containsKey(position.partition.topic())
-                                && config.get().hasFlow(site, peerSite, position.partition.topic()));
     }
 
     private CompletableFuture<PositionsResponse> forwardRequest(PositionsRequest request) {

@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 
 /** Finds the groups of one running shard for which a {@link RefillGate} must wait. */
-record RefillInspector(PositionShard shard, OffsetTranslator offsets, long nowNanos) {
+record RefillInspector(LegacyEngine shard, OffsetTranslator offsets, long nowNanos) {
     /** Exceeds the delay of a lookup. The end of a held copy does not change. */
     private static final long MAX_LOG_END_AGE_NANOS = Duration.ofSeconds(10).toNanos();
 

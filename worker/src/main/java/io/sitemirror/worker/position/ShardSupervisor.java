@@ -3,14 +3,11 @@ package io.sitemirror.worker.position;
 import io.sitemirror.worker.coordination.Membership;
 import io.sitemirror.worker.coordination.WorkerInfo;
 import io.sitemirror.worker.position.commit.TransactionScheduler;
-import io.sitemirror.worker.position.exchange.CheckpointUpdater;
-import io.sitemirror.worker.position.model.Checkpoint;
 import io.sitemirror.worker.position.session.ShardContext;
 import io.sitemirror.worker.position.session.ShardId;
 import io.sitemirror.worker.position.session.ShardSession;
 import io.sitemirror.worker.position.session.WriteDelay;
 import io.sitemirror.worker.position.state.MirrorScope;
-import io.sitemirror.worker.position.state.WaitingPositions;
 import io.sitemirror.worker.runtime.Backoff;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -55,11 +52,11 @@ final class ShardSupervisor {
     private final Deque<Task> dueTasks = new ArrayDeque<>();
 
     private final Map<ShardId, Task> tasks = new LinkedHashMap<>();
-    private final WaitingPositions waitingPositions = new WaitingPositions();
+    private final ShardEngine.Factory engines;
     private final ShardContext context;
     private final Membership membership;
     private final Runnable requestTick;
-    private final Consumer<Checkpoint> onTranslated;
+    private final Consumer<String> onTranslated;
     private final TransactionScheduler transactionScheduler;
     private MirrorScope scope;
     private long sessionCount;
@@ -78,11 +75,13 @@ final class ShardSupervisor {
             ShardContext context,
             Membership membership,
             MirrorScope scope,
+            ShardEngine.Factory engines,
             Runnable requestTick,
-            Consumer<Checkpoint> onTranslated) {
+            Consumer<String> onTranslated) {
         this.context = context;
         this.membership = membership;
         this.scope = scope;
+        this.engines = engines;
         this.requestTick = requestTick;
         this.onTranslated = onTranslated;
         transactionScheduler = new TransactionScheduler(context.scheduler());
@@ -91,7 +90,7 @@ final class ShardSupervisor {
     void setScope(MirrorScope newScope) {
         if (!scope.equals(newScope)) {
             scope = newScope;
-            getShards().forEach(shard -> shard.state.changeScope(newScope));
+            getShards().forEach(shard -> shard.engine.changeScope(newScope));
         }
     }
 
@@ -119,13 +118,8 @@ final class ShardSupervisor {
 
     /** Queues the waiting positions in {@code changed}, and all positions in {@code invalidated}. */
     void onPartitionsChanged(Set<TopicPartition> changed, Set<TopicPartition> invalidated) {
-        changed.forEach(waitingPositions::resumePositions);
-        for (Task task : tasks.values()) {
-            PositionShard shard = task.shard;
-            task.updater.addPartitions(invalidated);
-            invalidated.forEach(
-                    partition -> shard.state.getPositions(partition).forEach(shard.state::requestEvaluation));
-        }
+        changed.forEach(engines::resumePositions);
+        tasks.values().forEach(task -> task.shard.engine.invalidatePartitions(invalidated));
     }
 
     /** Begins or continues a tick, and returns the shards that have run. */
@@ -184,7 +178,6 @@ final class ShardSupervisor {
         private final ShardProblem problem;
         private final Backoff backoff = new Backoff(Duration.ofMillis(50), MAX_BACKOFF);
         private PositionShard shard;
-        private CheckpointUpdater updater;
         private int failureCount;
         private long notRunningNanos;
         private long continuityDeadlineNanos = Long.MIN_VALUE;
@@ -202,9 +195,9 @@ final class ShardSupervisor {
 
         void runTick(Duration refreshInterval, boolean saturated) {
             if (shard.isRunning()) {
-                updater.updateCheckpoints();
+                shard.engine.updateCheckpoints();
             }
-            shard.state.setMinOffsetLifetimeMs(minOffsetLifetimeMs);
+            shard.engine.setMinOffsetLifetimeMs(minOffsetLifetimeMs);
             shard.runTick(refreshInterval, saturated);
             long nowNanos = context.scheduler().getNanoTime();
             if (failureCount < FAILURE_COUNT_FOR_PROBLEM) {
@@ -241,9 +234,7 @@ final class ShardSupervisor {
         private void startShard() {
             long ownerId = membership.getSelf().incarnation() + sessionCount++;
             ShardSession session = new ShardSession(context, id, ownerId, this::onFailure);
-            shard = new PositionShard(
-                    session, transactionScheduler, scope, waitingPositions, requestTick, onTranslated);
-            updater = new CheckpointUpdater(shard.state, context.offsets(), context.scheduler());
+            shard = new PositionShard(session, transactionScheduler, scope, engines, requestTick, onTranslated);
             shard.start(continuityDeadlineNanos, () -> siteReturnTimeMs);
         }
 

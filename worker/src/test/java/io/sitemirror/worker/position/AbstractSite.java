@@ -52,7 +52,8 @@ abstract class AbstractSite {
                     coordinator.createWriter(process),
                     translator,
                     problems);
-            mirror = new PositionMirror(name, context, transport, membership, mesh.config, catalog);
+            mirror = new PositionMirror(
+                    name, context, transport, membership, mesh.config, catalog, new LegacyEngine.Factory());
             mirror.start();
             mirror.enableShards();
         }

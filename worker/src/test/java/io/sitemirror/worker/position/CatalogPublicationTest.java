@@ -35,7 +35,8 @@ class CatalogPublicationTest {
 
         assertThat(harbor.workers.stream()
                         .flatMap(worker -> worker.mirror.getRunningShards().stream())
-                        .flatMap(shard -> shard.state.getPositions(harbor.findLog(PARTITION).partition).stream())
+                        .flatMap(shard -> ((LegacyEngine) shard.engine)
+                                .state.getPositions(harbor.findLog(PARTITION).partition).stream())
                         .flatMap(position -> position.getCheckpoints().stream())
                         .map(Checkpoint::position))
                 .containsExactly(new OriginPosition(origin.log.getTopicId(), 0, 30));

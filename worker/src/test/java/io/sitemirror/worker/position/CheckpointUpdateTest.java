@@ -129,7 +129,7 @@ class CheckpointUpdateTest extends CommitScenario {
 
     private Checkpoint findCheckpointOfEast() {
         return getRunningShards(north).stream()
-                .flatMap(shard -> shard.state.getPositions(north.getPartition(ORIGIN)).stream())
+                .flatMap(shard -> ((LegacyEngine) shard.engine).state.getPositions(north.getPartition(ORIGIN)).stream())
                 .findFirst()
                 .orElseThrow()
                 .findCheckpoint("east");

@@ -206,7 +206,7 @@ class CommitClassificationTest extends CommitScenario {
         runConsumer(east, ORIGIN, 200);
         AbstractSite.Worker owner = north.workers.stream()
                 .filter(worker -> worker.mirror.getRunningShards().stream()
-                        .anyMatch(shard -> shard.state.groups.containsKey(GROUP)))
+                        .anyMatch(shard -> shard.engine.getGroupNames().contains(GROUP)))
                 .findFirst()
                 .orElseThrow();
         owner.process.pause();

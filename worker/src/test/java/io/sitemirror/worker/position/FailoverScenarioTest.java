@@ -355,9 +355,13 @@ class FailoverScenarioTest {
         mesh.sites.stream().filter(site -> mesh.isConnected(site, east)).forEach(site -> {
             response.addCompleteSites(site.name);
             site.workers.forEach(worker -> worker.mirror.getRunningShards().forEach(shard -> {
-                GroupInspector inspector =
-                        new GroupInspector(shard, worker.translator, site.catalog.get(), worker.process.getNanoTime());
-                shard.state
+                GroupInspector inspector = new GroupInspector(
+                        (LegacyEngine) shard.engine,
+                        worker.translator,
+                        site.catalog.get(),
+                        worker.process.getNanoTime());
+                ((LegacyEngine) shard.engine)
+                        .state
                         .groups
                         .values()
                         .forEach(group -> response.addGroups(

@@ -336,7 +336,7 @@ class FinalDeletionTest extends CommitScenario {
 
     private boolean hasImportedAtEast(long harborOffset) {
         return getRunningShards(east).stream()
-                .flatMap(shard -> shard.state.getPositions(east.getPartition(ORIGIN)).stream())
+                .flatMap(shard -> ((LegacyEngine) shard.engine).state.getPositions(east.getPartition(ORIGIN)).stream())
                 .flatMap(position -> position.getCheckpoints().stream())
                 .anyMatch(checkpoint -> checkpoint.getSite().equals("harbor")
                         && checkpoint.position().offset() == harborOffset);

@@ -76,13 +76,15 @@ class GroupLifecycleTest extends CommitScenario {
         runConsumer(harbor, ORIGIN, 200);
         if (storedByFormerRelease) {
             getRunningShards(harbor)
-                    .forEach(shard -> shard.state
+                    .forEach(shard -> ((LegacyEngine) shard.engine)
+                            .state
                             .getPositions(harbor.getPartition("east"))
                             .forEach(position -> {
                                 Checkpoint seed = position.findCheckpoint("harbor");
-                                shard.state.setLocalCheckpoint(
-                                        position,
-                                        seed.withVersion(seed.version().withDetails(CommitDetails.UNKNOWN)));
+                                ((LegacyEngine) shard.engine)
+                                        .state.setLocalCheckpoint(
+                                                position,
+                                                seed.withVersion(seed.version().withDetails(CommitDetails.UNKNOWN)));
                             }));
             mesh.advanceSeconds(3);
             harbor.killWorkers();
@@ -91,7 +93,8 @@ class GroupLifecycleTest extends CommitScenario {
         }
 
         assertThat(getRunningShards(north).stream()
-                        .flatMap(shard -> shard.state.getPositions(north.getPartition("east")).stream())
+                        .flatMap(shard ->
+                                ((LegacyEngine) shard.engine).state.getPositions(north.getPartition("east")).stream())
                         .map(position -> position.findCheckpoint("harbor")
                                 .toConvertedCommit()
                                 .gaps()))
@@ -112,7 +115,8 @@ class GroupLifecycleTest extends CommitScenario {
 
         assertThat(north.fetchPosition(GROUP, ORIGIN)).isNotNegative();
         assertThat(getRunningShards(east).stream()
-                        .flatMap(shard -> shard.state.getPositions(east.getPartition(ORIGIN)).stream())
+                        .flatMap(shard ->
+                                ((LegacyEngine) shard.engine).state.getPositions(east.getPartition(ORIGIN)).stream())
                         .map(position -> position.findCheckpoint(ORIGIN))
                         .map(Checkpoint::position))
                 .containsExactly(new OriginPosition(

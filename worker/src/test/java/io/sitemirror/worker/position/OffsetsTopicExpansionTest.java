@@ -34,7 +34,7 @@ class OffsetsTopicExpansionTest extends CommitScenario {
 
         assertPositions(300, 300, 300);
         assertThat(getRunningShards(north))
-                .filteredOn(shard -> shard.state.groups.containsKey(GROUP))
+                .filteredOn(shard -> shard.engine.getGroupNames().contains(GROUP))
                 .hasSize(1);
     }
 

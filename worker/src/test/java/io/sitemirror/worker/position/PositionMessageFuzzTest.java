@@ -76,8 +76,8 @@ public class PositionMessageFuzzTest extends PositionScenario {
             encoder.addCheckpoint(
                     GROUP,
                     new OriginPartition(ORIGIN, "orders", row.partition() % 2),
-                    new Checkpoint(
-                            generation, new OriginPosition(new Uuid(1, 1), row.leaderEpoch(), row.offset()), ""));
+                    new Checkpoint(generation, new OriginPosition(new Uuid(1, 1), row.leaderEpoch(), row.offset()), "")
+                            .toWire());
         }
         mesh.network.injectResponse(
                 "east",

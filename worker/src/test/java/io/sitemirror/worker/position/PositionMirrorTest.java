@@ -239,7 +239,7 @@ class PositionMirrorTest extends PositionScenario {
         assertThat(harbor.workers)
                 .flatMap(worker -> worker.mirror.getRunningShards())
                 .isNotEmpty()
-                .noneMatch(shard -> shard.state.groups.containsKey("other"));
+                .noneMatch(shard -> shard.engine.getGroupNames().contains("other"));
 
         mesh.config.set(TestConfigs.createThreeSites(""));
         mesh.advanceSeconds(3);

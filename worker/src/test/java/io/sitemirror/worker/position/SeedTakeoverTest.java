@@ -29,7 +29,8 @@ class SeedTakeoverTest extends CommitScenario {
 
     private List<Long> listReachedOffsets() {
         return getRunningShards(harbor).stream()
-                .flatMap(shard -> shard.state.getPositions(harbor.getPartition("east")).stream())
+                .flatMap(
+                        shard -> ((LegacyEngine) shard.engine).state.getPositions(harbor.getPartition("east")).stream())
                 .map(PositionState::getReachedOffset)
                 .toList();
     }

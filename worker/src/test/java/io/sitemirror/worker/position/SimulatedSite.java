@@ -251,7 +251,7 @@ final class SimulatedSite extends AbstractSite {
     boolean hasConflict(String group, String origin) {
         return workers.stream()
                 .flatMap(worker -> worker.mirror.getRunningShards().stream())
-                .flatMap(shard -> shard.state.getPositions(getPartition(origin)).stream())
+                .flatMap(shard -> ((LegacyEngine) shard.engine).state.getPositions(getPartition(origin)).stream())
                 .anyMatch(position -> position.group.name.equals(group)
                         && !position.getConflictSites().isEmpty());
     }
@@ -260,9 +260,14 @@ final class SimulatedSite extends AbstractSite {
     void resolveConflicts(String group) {
         for (Worker worker : workers) {
             worker.mirror.getRunningShards().stream()
-                    .filter(shard -> shard.state.groups.containsKey(group))
-                    .forEach(shard ->
-                            shard.state.groups.get(group).positions.values().forEach(shard.state::resolveConflict));
+                    .filter(shard -> shard.engine.getGroupNames().contains(group))
+                    .forEach(shard -> ((LegacyEngine) shard.engine)
+                            .state
+                            .groups
+                            .get(group)
+                            .positions
+                            .values()
+                            .forEach(((LegacyEngine) shard.engine).state::resolveConflict));
         }
     }
 

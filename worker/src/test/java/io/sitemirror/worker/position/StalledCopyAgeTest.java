@@ -131,7 +131,8 @@ class StalledCopyAgeTest {
     private boolean hasCheckpointOfEpochOne() {
         return east.workers.stream()
                 .flatMap(worker -> worker.mirror.getRunningShards().stream())
-                .flatMap(shard -> shard.state.getPositions(east.findLog(PARTITION).partition).stream())
+                .flatMap(shard ->
+                        ((LegacyEngine) shard.engine).state.getPositions(east.findLog(PARTITION).partition).stream())
                 .flatMap(position -> position.getCheckpoints().stream())
                 .anyMatch(checkpoint -> checkpoint.position().leaderEpoch() == 1);
     }

@@ -1,7 +1,6 @@
 package io.sitemirror.worker.position.commit;
 
-import io.sitemirror.worker.position.commit.TranslationPlanner.Write;
-import io.sitemirror.worker.position.state.PositionState;
+import io.sitemirror.worker.position.session.ShardPosition;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,16 +17,16 @@ import org.apache.kafka.common.TopicPartition;
 final class CommitRequests {
     private static final int RECORD_OVERHEAD = 80;
 
-    private final List<List<Write>> writesByRequest = new ArrayList<>();
-    private final List<Write> oversizedWrites = new ArrayList<>();
+    private final List<List<OffsetWrite>> writesByRequest = new ArrayList<>();
+    private final List<OffsetWrite> oversizedWrites = new ArrayList<>();
     private final RequestSizeLimit sizeLimit;
     private int sentCount;
 
-    CommitRequests(List<Write> writes, RequestSizeLimit sizeLimit) {
+    CommitRequests(List<OffsetWrite> writes, RequestSizeLimit sizeLimit) {
         this.sizeLimit = sizeLimit;
         writes.stream()
                 .collect(Collectors.groupingBy(
-                        write -> write.position().group.name, LinkedHashMap::new, Collectors.toList()))
+                        write -> write.position().getGroupName(), LinkedHashMap::new, Collectors.toList()))
                 .values()
                 .forEach(this::addRequests);
     }
@@ -39,8 +38,8 @@ final class CommitRequests {
     /** Takes the rejected partitions of each request that was sent. */
     void applyResults(
             List<Map<TopicPartition, KafkaException>> rejectionsByRequest,
-            Consumer<Write> onAccepted,
-            BiConsumer<Write, KafkaException> onRejected) {
+            Consumer<OffsetWrite> onAccepted,
+            BiConsumer<OffsetWrite, KafkaException> onRejected) {
         sentCount = rejectionsByRequest.size();
         for (int index = 0; index < sentCount; index++) {
             Map<TopicPartition, KafkaException> rejections = rejectionsByRequest.get(index);
@@ -49,8 +48,10 @@ final class CommitRequests {
                     : writesByRequest.get(index).stream()
                             .mapToInt(CommitRequests::estimateSize)
                             .sum();
-            for (Write write : writesByRequest.get(index)) {
-                KafkaException rejection = rejections.isEmpty() ? null : rejections.get(write.position().partition);
+            for (OffsetWrite write : writesByRequest.get(index)) {
+                KafkaException rejection = rejections.isEmpty()
+                        ? null
+                        : rejections.get(write.position().getPartition());
                 if (rejection == null) {
                     onAccepted.accept(write);
                 } else if (writesByRequest.get(index).size() > 1 && sizeLimit.tryReduce(requestBytes, rejection)) {
@@ -63,16 +64,16 @@ final class CommitRequests {
     }
 
     /** Returns the positions that were not sent, or that need a smaller request. */
-    List<PositionState> getUnsentPositions() {
+    List<ShardPosition> getUnsentPositions() {
         return Stream.concat(
                         oversizedWrites.stream(),
                         writesByRequest.subList(sentCount, writesByRequest.size()).stream()
                                 .flatMap(List::stream))
-                .map(Write::position)
+                .map(OffsetWrite::position)
                 .toList();
     }
 
-    private void addRequests(List<Write> groupWrites) {
+    private void addRequests(List<OffsetWrite> groupWrites) {
         int startIndex = 0;
         int size = 0;
         for (int index = 0; index < groupWrites.size(); index++) {
@@ -86,21 +87,18 @@ final class CommitRequests {
         }
     }
 
-    private static int estimateSize(Write write) {
+    private static int estimateSize(OffsetWrite write) {
         return RECORD_OVERHEAD
-                + write.position().group.name.length()
-                + write.position().partition.topic().length()
-                + write.checkpoint().metadata().length();
+                + write.position().getGroupName().length()
+                + write.position().getPartition().topic().length()
+                + write.getMetadata().length();
     }
 
-    private static CommitPipeline.Request createRequest(List<Write> requestWrites) {
+    private static CommitPipeline.Request createRequest(List<OffsetWrite> requestWrites) {
         Map<TopicPartition, OffsetAndMetadata> offsets = new LinkedHashMap<>();
-        for (Write write : requestWrites) {
-            offsets.put(
-                    write.position().partition,
-                    new OffsetAndMetadata(
-                            write.local().offset(), write.checkpoint().metadata()));
+        for (OffsetWrite write : requestWrites) {
+            offsets.put(write.position().getPartition(), new OffsetAndMetadata(write.getOffset(), write.getMetadata()));
         }
-        return new CommitPipeline.Request(requestWrites.get(0).position().group.name, offsets);
+        return new CommitPipeline.Request(requestWrites.get(0).position().getGroupName(), offsets);
     }
 }

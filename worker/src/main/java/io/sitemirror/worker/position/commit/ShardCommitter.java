@@ -1,11 +1,10 @@
 package io.sitemirror.worker.position.commit;
 
 import io.sitemirror.worker.kafka.fetch.LogBatch;
-import io.sitemirror.worker.position.commit.TranslationPlanner.Write;
 import io.sitemirror.worker.position.session.ShardClaim;
+import io.sitemirror.worker.position.session.ShardPosition;
 import io.sitemirror.worker.position.session.ShardSession;
 import io.sitemirror.worker.position.session.WriteDelay;
-import io.sitemirror.worker.position.state.PositionState;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -118,7 +117,7 @@ public final class ShardCommitter {
     }
 
     /** Begins a transaction unless {@code writes} is empty. The next follows sooner if {@code moreQueued}. */
-    public void commitWrites(List<Write> writes, boolean moreQueued) {
+    public void commitWrites(List<OffsetWrite> writes, boolean moreQueued) {
         if (writes.isEmpty()) {
             overloaded = false;
             progressNanos = session.getNanoTime();
@@ -143,10 +142,10 @@ public final class ShardCommitter {
         nextTransactionNanos = Math.min(nextTransactionNanos, progressNanos + TRANSACTION_GAP_NANOS);
     }
 
-    public Stream<PositionState> getWrittenPositions() {
+    public Stream<ShardPosition> getWrittenPositions() {
         return transaction == null
                 ? Stream.of()
-                : transaction.getUnresolvedWrites().stream().map(Write::position);
+                : transaction.getUnresolvedWrites().stream().map(OffsetWrite::position);
     }
 
     /** Returns since when no transaction has finished, although one may be needed. */
@@ -164,7 +163,7 @@ public final class ShardCommitter {
         }
     }
 
-    public void applyMarker(LogBatch marker, List<PositionState> positions) {
+    public void applyMarker(LogBatch marker, List<ShardPosition> positions) {
         if (positions.isEmpty()) {
             return;
         }
@@ -172,7 +171,7 @@ public final class ShardCommitter {
             markerNanos = session.getNanoTime();
             transaction.applyMarker(marker);
         } else {
-            positions.forEach(context.state()::requestRewrite);
+            positions.forEach(context.planner()::requestRewrite);
         }
     }
 
@@ -190,7 +189,7 @@ public final class ShardCommitter {
     }
 
     private void supersedeTransaction(long producerId) {
-        context.reader().getOpenPositions(producerId).forEach(context.state()::requestRewrite);
+        context.reader().getOpenPositions(producerId).forEach(context.planner()::requestRewrite);
         context.producers().abortTransaction(claim.getIdIndex(producerId));
     }
 }

@@ -8,6 +8,7 @@ import io.sitemirror.worker.position.model.CheckpointVersion;
 import io.sitemirror.worker.position.model.Lineage;
 import io.sitemirror.worker.position.model.MergeResult;
 import io.sitemirror.worker.position.model.TranslationState;
+import io.sitemirror.worker.position.session.ShardPosition;
 import io.sitemirror.worker.position.state.ActivityDetector;
 import io.sitemirror.worker.position.state.GroupState;
 import io.sitemirror.worker.position.state.MirrorScope;
@@ -30,7 +31,7 @@ import org.apache.kafka.common.errors.OffsetMetadataTooLarge;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which offset each position should have at this site, and whether it may be committed now. */
-public final class TranslationPlanner {
+public final class TranslationPlanner implements WritePlanner {
     /** Consumers cannot fetch a position while a transaction holds it, so transactions are kept short. */
     private static final int MAX_GROUPS_PER_TRANSACTION = 2_000;
 
@@ -51,9 +52,25 @@ public final class TranslationPlanner {
             Checkpoint checkpoint,
             LocalPosition local,
             Lineage lineage,
-            long replacedRecordOffset) {
-        @Nullable
-        public OriginPosition getUnclamped() {
+            long replacedRecordOffset)
+            implements OffsetWrite {
+        @Override
+        public long getOffset() {
+            return local.offset();
+        }
+
+        @Override
+        public String getMetadata() {
+            return checkpoint.metadata();
+        }
+
+        @Override
+        public String getSource() {
+            return checkpoint.getSite();
+        }
+
+        @Override
+        public @Nullable OriginPosition getUnclamped() {
             if (local.kind() == LocalPosition.Kind.UNVALIDATED) {
                 // With this checkpoint, a record filter would drop a lost tail as processed.
                 return position.getUnclamped();
@@ -160,8 +177,20 @@ public final class TranslationPlanner {
         return evaluationCount;
     }
 
-    /** Returns whether nothing has happened since {@code write} was planned that it must not overwrite. */
-    public boolean isStillValid(Write write) {
+    @Override
+    public void prependPositions(List<ShardPosition> positions) {
+        state.positionsToTranslate.prependAll(
+                positions.stream().map(PositionState.class::cast).toList());
+    }
+
+    @Override
+    public void requestRewrite(ShardPosition position) {
+        state.requestRewrite((PositionState) position);
+    }
+
+    @Override
+    public boolean isStillValid(OffsetWrite planned) {
+        Write write = (Write) planned;
         return write.position().getRecordOffset() == write.replacedRecordOffset()
                 && !activity.isProtected(
                         write.position(), write.checkpoint().version().kind());
@@ -171,7 +200,10 @@ public final class TranslationPlanner {
      * Queues a write of an aborted transaction again. Every group that arrives during a backlog has clamped positions and
      * can cause the next abort, so the next transaction omits those that only follow the copy.
      */
-    public void retryWrite(Write write) {
+    @Override
+    public void retryWrite(OffsetWrite planned) {
+        Write write = (Write) planned;
+        advanceUnclamped(write);
         if (write.position().getTranslationState() == TranslationState.CLAMPED
                 && write.local().kind() == LocalPosition.Kind.CLAMPED
                 && write.position().isImported()
@@ -183,7 +215,28 @@ public final class TranslationPlanner {
         }
     }
 
-    public void rejectWrite(Write write, KafkaException error) {
+    /**
+     * Stores the checkpoint of an aborted write whose position was clamped already. Its retry can be deferred, and the
+     * reported age does not wait for that.
+     */
+    private void advanceUnclamped(Write write) {
+        PositionState position = write.position();
+        OriginPosition previous = position.getUnclamped();
+        OriginPosition next = write.getUnclamped();
+        if (previous != null
+                && next != null
+                && next.topicId().equals(previous.topicId())
+                && next.offset() > previous.offset()
+                && position.isImported()
+                && write.lineage().equals(position.getLineage())
+                && isStillValid(write)) {
+            state.setUnclamped(position, next);
+        }
+    }
+
+    @Override
+    public void rejectWrite(OffsetWrite planned, KafkaException error) {
+        Write write = (Write) planned;
         String metadata = write.checkpoint().metadata();
         if (error instanceof OffsetMetadataTooLarge && Checkpoint.isLongMetadata(metadata)) {
             rejectedMetadataLength = Math.min(rejectedMetadataLength, metadata.length());
@@ -194,8 +247,9 @@ public final class TranslationPlanner {
         summary.reportRejection(write.position(), write.checkpoint().getSite(), error);
     }
 
-    /** Records that the broker holds the offset of {@code write}. */
-    public void confirmWrite(Write write) {
+    @Override
+    public void confirmWrite(OffsetWrite planned) {
+        Write write = (Write) planned;
         if (write.position().isImported()
                 && write.position().getCommittedOffset() == write.local().offset()) {
             write.position()

@@ -3,11 +3,10 @@ package io.sitemirror.worker.position.commit;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
-import io.sitemirror.worker.position.commit.TranslationPlanner.Write;
 import io.sitemirror.worker.position.session.ShardContext;
+import io.sitemirror.worker.position.session.ShardPosition;
 import io.sitemirror.worker.position.session.ShardSession;
 import io.sitemirror.worker.position.session.WriteDelay;
-import io.sitemirror.worker.position.state.PositionState;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -49,7 +48,7 @@ final class TranslationTransaction {
     private record Sending(CommitPipeline pipeline, long startNanos, boolean probing) implements Step {}
 
     /** Waits until the reader has seen the offsets, and thus every claim, commit and member that precedes them. */
-    private record Reading(long startNanos, Deque<Write> unreadWrites) implements Step {}
+    private record Reading(long startNanos, Deque<OffsetWrite> unreadWrites) implements Step {}
 
     /** Waits until the unclamped values are durable. */
     private record StoringClamped(long revision) implements Step {}
@@ -59,8 +58,8 @@ final class TranslationTransaction {
 
     private record Finished() implements Step {}
 
-    private final List<Write> acceptedWrites = new ArrayList<>();
-    private final List<PositionState> clampedPositions = new ArrayList<>();
+    private final List<OffsetWrite> acceptedWrites = new ArrayList<>();
+    private final List<ShardPosition> clampedPositions = new ArrayList<>();
     private final CommitContext context;
     private final ShardSession session;
     private final ShardProducer producer;
@@ -70,7 +69,7 @@ final class TranslationTransaction {
     private final long startNanos;
 
     /** The writes whose result the planner has not been told. */
-    private List<Write> unresolvedWrites;
+    private List<OffsetWrite> unresolvedWrites;
 
     private Step step;
     private long beginDurationNanos;
@@ -79,7 +78,7 @@ final class TranslationTransaction {
     private @Nullable KafkaException failure;
 
     TranslationTransaction(
-            CommitContext context, ShardProducer producer, List<Write> writes, RequestSizeLimit sizeLimit) {
+            CommitContext context, ShardProducer producer, List<OffsetWrite> writes, RequestSizeLimit sizeLimit) {
         this.context = context;
         this.producer = producer;
         session = context.session();
@@ -104,8 +103,8 @@ final class TranslationTransaction {
     /** Takes the next step if what it waits for was read or stored. */
     void advanceStep() {
         if (step instanceof Reading reading) {
-            Set<PositionState> readPositions = context.reader().getOpenPositions(identity.producerId());
-            Deque<Write> unreadWrites = reading.unreadWrites();
+            Set<? extends ShardPosition> readPositions = context.reader().getOpenPositions(identity.producerId());
+            Deque<OffsetWrite> unreadWrites = reading.unreadWrites();
             while (!unreadWrites.isEmpty()
                     && readPositions.contains(unreadWrites.getFirst().position())) {
                 unreadWrites.removeFirst();
@@ -174,11 +173,11 @@ final class TranslationTransaction {
         return failure;
     }
 
-    List<PositionState> getUnsentPositions() {
+    List<ShardPosition> getUnsentPositions() {
         return requests.getUnsentPositions();
     }
 
-    List<Write> getUnresolvedWrites() {
+    List<OffsetWrite> getUnresolvedWrites() {
         return unresolvedWrites;
     }
 
@@ -220,9 +219,9 @@ final class TranslationTransaction {
             return;
         }
         requests.applyResults(rejectionsByRequest, acceptedWrites::add, context.planner()::rejectWrite);
-        List<PositionState> unsentPositions = requests.getUnsentPositions();
+        List<ShardPosition> unsentPositions = requests.getUnsentPositions();
         if (!unsentPositions.isEmpty()) {
-            context.state().positionsToTranslate.prependAll(unsentPositions);
+            context.planner().prependPositions(unsentPositions);
         }
         unresolvedWrites = acceptedWrites;
         step = new Reading(session.getNanoTime(), new ArrayDeque<>(acceptedWrites));
@@ -239,12 +238,11 @@ final class TranslationTransaction {
             endTransaction(false);
             return;
         }
-        for (Write write : acceptedWrites) {
+        for (OffsetWrite write : acceptedWrites) {
             OriginPosition unclamped = write.getUnclamped();
             if (unclamped != null) {
                 clampedPositions.add(write.position());
-                context.clampedStore()
-                        .putValue(write.position(), unclamped, write.local().offset());
+                context.clampedStore().putValue(write.position(), unclamped, write.getOffset());
             }
         }
         if (clampedPositions.isEmpty()) {
@@ -297,35 +295,15 @@ final class TranslationTransaction {
         context.producers().recordTransaction(openNanos < 0 ? session.getNanoTime() - startNanos : openNanos, false);
         producer.renewEpoch();
         resolveWrites(false);
-        context.reader().getOpenPositions(identity.producerId()).forEach(context.state()::requestRewrite);
-    }
-
-    /**
-     * Stores the checkpoint of an aborted write whose position was clamped already. Its retry can be deferred, and the
-     * reported age does not wait for that.
-     */
-    private void advanceUnclamped(Write write) {
-        PositionState position = write.position();
-        OriginPosition previous = position.getUnclamped();
-        OriginPosition next = write.getUnclamped();
-        if (previous != null
-                && next != null
-                && next.topicId().equals(previous.topicId())
-                && next.offset() > previous.offset()
-                && position.isImported()
-                && write.lineage().equals(position.getLineage())
-                && context.planner().isStillValid(write)) {
-            context.state().setUnclamped(position, next);
-        }
+        context.reader().getOpenPositions(identity.producerId()).forEach(context.planner()::requestRewrite);
     }
 
     private void resolveWrites(boolean committed) {
-        for (Write write : unresolvedWrites) {
+        for (OffsetWrite write : unresolvedWrites) {
             if (committed) {
                 context.planner().confirmWrite(write);
-                context.onTranslated().accept(write.checkpoint());
+                context.onTranslated().accept(write.getSource());
             } else {
-                advanceUnclamped(write);
                 context.planner().retryWrite(write);
             }
         }

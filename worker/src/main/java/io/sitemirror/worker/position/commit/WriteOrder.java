@@ -1,8 +1,7 @@
 package io.sitemirror.worker.position.commit;
 
-import io.sitemirror.worker.position.commit.TranslationPlanner.Write;
 import io.sitemirror.worker.position.model.TranslationState;
-import io.sitemirror.worker.position.state.PositionState;
+import io.sitemirror.worker.position.session.ShardPosition;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -16,22 +15,22 @@ final class WriteOrder {
     /** A position that was unsent this often precedes the pending ones, so that they cannot starve it. */
     private static final int MAX_UNSENT_COUNT = 2;
 
-    private Map<PositionState, Integer> unsentCounts = Map.of();
+    private Map<ShardPosition, Integer> unsentCounts = Map.of();
 
-    List<Write> sortWrites(List<Write> writes) {
+    List<OffsetWrite> sortWrites(List<OffsetWrite> writes) {
         return writes.stream()
                 .sorted(Comparator.comparingInt(write -> getRank(write.position())))
                 .toList();
     }
 
     /** Records the {@code positions} that the last transaction did not send. */
-    void recordUnsent(List<PositionState> positions) {
-        Map<PositionState, Integer> counts = new HashMap<>();
+    void recordUnsent(List<ShardPosition> positions) {
+        Map<ShardPosition, Integer> counts = new HashMap<>();
         positions.forEach(position -> counts.put(position, unsentCounts.getOrDefault(position, 0) + 1));
         unsentCounts = counts;
     }
 
-    private int getRank(PositionState position) {
+    private int getRank(ShardPosition position) {
         if (unsentCounts.getOrDefault(position, 0) >= MAX_UNSENT_COUNT) {
             return 0;
         }

@@ -32,9 +32,9 @@ public final class CheckpointRelay {
      * Returns the groups of which a target may lack a version although it lost the dark site at about the same time. P5
      * permits an older offset, but without a first checkpoint or a rewind the group would skip records.
      */
-    public static List<GroupState> findGroupsWithRecentVersions(ExchangeShard shard, long nowNanos) {
+    public static List<GroupState> findGroupsWithRecentVersions(ExchangeShard shard, ShardState state, long nowNanos) {
         long silenceMs = shard.getMaxSilenceMs();
-        return shard.getState().groups.values().stream()
+        return state.groups.values().stream()
                 .filter(group ->
                         TimeUnit.NANOSECONDS.toMillis(nowNanos - group.versionImportNanos) - MAX_SILENCE_DIFFERENCE_MS
                                 <= silenceMs)

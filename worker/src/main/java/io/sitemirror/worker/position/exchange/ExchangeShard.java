@@ -1,16 +1,13 @@
 package io.sitemirror.worker.position.exchange;
 
 import io.sitemirror.worker.position.session.ShardId;
-import io.sitemirror.worker.position.state.ShardState;
 import org.jspecify.annotations.Nullable;
 
 /** What the connections to other sites need of a position shard. */
 public interface ExchangeShard {
     ShardId getId();
 
-    ShardState getState();
-
-    CheckpointInbox getInbox();
+    ExchangeState getState();
 
     boolean isRunning();
 

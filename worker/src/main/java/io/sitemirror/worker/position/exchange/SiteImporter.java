@@ -11,6 +11,8 @@ import io.sitemirror.worker.link.Service;
 import io.sitemirror.worker.link.Transport;
 import io.sitemirror.worker.position.wire.CheckpointDecoder;
 import io.sitemirror.worker.position.wire.MessageCompression;
+import io.sitemirror.worker.position.wire.WireVersion;
+import io.sitemirror.worker.proto.CheckpointGeneration;
 import io.sitemirror.worker.proto.CheckpointRequest;
 import io.sitemirror.worker.proto.CheckpointUpdate;
 import io.sitemirror.worker.runtime.Scheduler;
@@ -21,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -44,13 +47,20 @@ public final class SiteImporter {
     private final Scheduler scheduler;
     private final String localSite;
     private final String sourceSite;
+    private final Function<CheckpointGeneration, WireVersion> versionDecoder;
     private List<WorkerInfo> owners = List.of();
     private List<? extends ExchangeShard> shards = List.of();
     private Map<Integer, ExchangeShard> targets = Map.of();
     private int targetShardCount = 1;
     private long contactNanos = Long.MIN_VALUE;
 
-    public SiteImporter(Transport transport, Scheduler scheduler, String localSite, String sourceSite) {
+    public SiteImporter(
+            Transport transport,
+            Scheduler scheduler,
+            String localSite,
+            String sourceSite,
+            Function<CheckpointGeneration, WireVersion> versionDecoder) {
+        this.versionDecoder = versionDecoder;
         this.transport = transport;
         this.scheduler = scheduler;
         this.localSite = localSite;
@@ -135,7 +145,7 @@ public final class SiteImporter {
     private final class Session implements ConnectionHandler {
         private final WorkerInfo worker;
         private final ReconnectingConnection connection;
-        private CheckpointDecoder decoder = new CheckpointDecoder(localSite, sourceSite);
+        private CheckpointDecoder decoder = new CheckpointDecoder(localSite, sourceSite, versionDecoder);
         private Map<Integer, ExchangeShard> polledTargets = Map.of();
         private List<ExchangeShard> servedTargets = List.of();
         private long pollNanos;
@@ -165,11 +175,7 @@ public final class SiteImporter {
             for (CheckpointDecoder.Row row : decoder.decodeUpdate(update)) {
                 ExchangeShard target = targets.get(ClampedPosition.getGroupPartition(row.group(), targetShardCount));
                 if (target != null && ownsShard(ClampedPosition.getGroupPartition(row.group(), owners.size()))) {
-                    if (row.checkpoint().getSite().equals(sourceSite)) {
-                        target.getInbox().addCheckpoint(row.group(), row.partition(), row.checkpoint());
-                    } else {
-                        target.getInbox().addRelayedCheckpoint(row.group(), row.partition(), row.checkpoint());
-                    }
+                    target.getState().importRow(sourceSite, row);
                 }
             }
             Coverage coverage = new Coverage(
@@ -185,7 +191,7 @@ public final class SiteImporter {
 
         @Override
         public void onClose(Throwable cause) {
-            decoder = new CheckpointDecoder(localSite, sourceSite);
+            decoder = new CheckpointDecoder(localSite, sourceSite, versionDecoder);
             servedTargets = List.of();
         }
 

@@ -6,9 +6,8 @@ import io.sitemirror.worker.kafka.fetch.LogCursor;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.kafka.group.GroupRecord;
 import io.sitemirror.worker.position.session.ShardClaim;
+import io.sitemirror.worker.position.session.ShardPosition;
 import io.sitemirror.worker.position.session.ShardSession;
-import io.sitemirror.worker.position.state.PositionState;
-import io.sitemirror.worker.position.state.ShardState;
 import io.sitemirror.worker.proto.StoredShardProgress;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,12 +21,24 @@ import org.jspecify.annotations.Nullable;
  * session at any later claim of another owner. It does not depend on any write after the claim.
  */
 public final class ShardReader {
+    /** The state to which the records are applied. */
+    public interface Target {
+        /** The commits that took effect before {@code knownEndOffset} are in the checkpoints already. */
+        OffsetsListener<?> createListener(long knownEndOffset);
+
+        /** Keeps the checkpoints, and discards what rereading the whole log restores. */
+        void discardBrokerState();
+
+        /** A record of the shard's control group was read. */
+        default void onControlRecord() {}
+    }
+
     public interface Listener {
         /** The owner's claim was read, in a batch of {@code leaderEpoch}. */
         void onReplayed(int leaderEpoch);
 
         /** After the replay, a marker of a translator was applied to the {@code positions} of its transaction. */
-        void onTranslatorMarker(LogBatch marker, List<PositionState> positions);
+        void onTranslatorMarker(LogBatch marker, List<ShardPosition> positions);
 
         /** After the replay, a translator added positions to its open transaction. */
         void onTranslatorRecords(LogBatch batch);
@@ -40,9 +51,9 @@ public final class ShardReader {
 
     private final ShardSession session;
     private final ShardClaim claim;
-    private final ShardState state;
+    private final Target state;
     private final Listener listener;
-    private OffsetsTail tail;
+    private OffsetsTail<?> tail;
     private LogCursor cursor;
     private long knownEndOffset;
     private boolean readsWholeLog;
@@ -50,7 +61,7 @@ public final class ShardReader {
     private boolean replayed;
 
     public ShardReader(
-            ShardSession session, ShardClaim claim, ShardState state, StoredShardProgress progress, Listener listener) {
+            ShardSession session, ShardClaim claim, Target state, StoredShardProgress progress, Listener listener) {
         this.session = session;
         this.claim = claim;
         this.listener = listener;
@@ -86,13 +97,16 @@ public final class ShardReader {
         return openTranslations.get(producerId);
     }
 
-    public Set<PositionState> getOpenPositions(long producerId) {
+    public Set<? extends ShardPosition> getOpenPositions(long producerId) {
         return tail.getOpenPositions(producerId);
     }
 
-    private OffsetsTail createTail() {
-        return new OffsetsTail(
-                state, session.getContext().scheduler(), claim::isTranslator, this::takeControlRecord, knownEndOffset);
+    private OffsetsTail<?> createTail() {
+        return new OffsetsTail<>(
+                state.createListener(knownEndOffset),
+                session.getContext().scheduler(),
+                claim::isTranslator,
+                this::takeControlRecord);
     }
 
     private LogCursor openCursor() {
@@ -143,7 +157,7 @@ public final class ShardReader {
 
     private void applyBatch(LogBatch batch) {
         boolean translator = batch.kind() != LogBatch.Kind.NON_TRANSACTIONAL && claim.isTranslator(batch.producerId());
-        List<PositionState> endedPositions = translator && batch.isMarker() && replayed
+        List<ShardPosition> endedPositions = translator && batch.isMarker() && replayed
                 ? List.copyOf(getOpenPositions(batch.producerId()))
                 : List.of();
         tail.applyBatch(batch, !replayed);
@@ -170,7 +184,7 @@ public final class ShardReader {
         boolean control = record.group().equals(session.getControlGroup());
         if (control) {
             claim.applyRecord(record);
-            state.restarts.recordClaim();
+            state.onControlRecord();
         }
         return control || !session.getShard().containsGroup(record.group());
     }

@@ -3,6 +3,7 @@ package io.sitemirror.worker.position.model;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.offsetsync.ConvertedCommit;
 import io.sitemirror.worker.offsetsync.OriginGap;
+import io.sitemirror.worker.position.wire.WireCheckpoint;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,14 @@ public record Checkpoint(CheckpointVersion version, OriginPosition position, Str
     /** Returns whether only brokers with a raised {@code offset.metadata.max.bytes} accept {@code metadata}. */
     public static boolean isLongMetadata(String metadata) {
         return metadata.length() > MAX_METADATA_LENGTH;
+    }
+
+    public static Checkpoint fromWire(WireCheckpoint received) {
+        return new Checkpoint((CheckpointVersion) received.version(), received.position(), received.metadata());
+    }
+
+    public WireCheckpoint toWire() {
+        return new WireCheckpoint(version, position, metadata);
     }
 
     public Checkpoint withOffset(long offset) {

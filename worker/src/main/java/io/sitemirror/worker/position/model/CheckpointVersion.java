@@ -1,5 +1,6 @@
 package io.sitemirror.worker.position.model;
 
+import io.sitemirror.worker.position.wire.WireVersion;
 import io.sitemirror.worker.proto.CheckpointGeneration;
 import java.util.Collections;
 import java.util.List;
@@ -26,7 +27,8 @@ public record CheckpointVersion(
         boolean passive,
         Set<String> conflictSites,
         CommitDetails details,
-        @Nullable Integer legacyOverrideCount) {
+        @Nullable Integer legacyOverrideCount)
+        implements WireVersion {
     private static final int CONFLICT_OVERRIDE_COUNT = 2;
 
     /** In order of precedence. */
@@ -98,6 +100,7 @@ public record CheckpointVersion(
                 message.hasStartId() ? null : message.getOverrideCount());
     }
 
+    @Override
     public CheckpointGeneration toProto() {
         CheckpointGeneration.Builder message = CheckpointGeneration.newBuilder()
                 .setSite(site)

@@ -8,6 +8,7 @@ import io.sitemirror.worker.position.model.CheckpointVersion;
 import io.sitemirror.worker.position.model.Lineage;
 import io.sitemirror.worker.position.model.MergeResult;
 import io.sitemirror.worker.position.model.TranslationState;
+import io.sitemirror.worker.position.session.ShardPosition;
 import io.sitemirror.worker.proto.StoredPositionBlock;
 import io.sitemirror.worker.runtime.Scheduler;
 import java.util.ArrayList;
@@ -19,8 +20,7 @@ import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
 /** One group's position in one local partition: each site's checkpoint, and the offset that the local broker holds. */
-public final class PositionState {
-    public static final long NO_OFFSET = -1;
+public final class PositionState implements ShardPosition {
 
     /** An application's commit in local coordinates, which becomes this site's checkpoint once it is converted. */
     public record LocalCommit(
@@ -209,6 +209,17 @@ public final class PositionState {
         return unconvertedCommit;
     }
 
+    @Override
+    public String getGroupName() {
+        return group.name;
+    }
+
+    @Override
+    public TopicPartition getPartition() {
+        return partition;
+    }
+
+    @Override
     public long getCommittedOffset() {
         return committedOffset;
     }
@@ -254,6 +265,7 @@ public final class PositionState {
         return retirementTimeMs;
     }
 
+    @Override
     public @Nullable OriginPosition getUnclamped() {
         return unclamped;
     }
@@ -318,6 +330,7 @@ public final class PositionState {
         return refreshDue;
     }
 
+    @Override
     public TranslationState getTranslationState() {
         return translationState;
     }

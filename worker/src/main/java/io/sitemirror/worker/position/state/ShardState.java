@@ -103,7 +103,7 @@ public final class ShardState {
         setScope(scope);
     }
 
-    boolean isReplaying() {
+    public boolean isReplaying() {
         return !replayFinished;
     }
 

@@ -3,10 +3,9 @@ package io.sitemirror.worker.position.store;
 import com.google.protobuf.ByteString;
 import io.sitemirror.client.ClampedPosition;
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.position.session.ShardPosition;
 import io.sitemirror.worker.position.session.ShardSession;
 import io.sitemirror.worker.position.session.WriteDelay;
-import io.sitemirror.worker.position.state.PositionState;
-import io.sitemirror.worker.position.state.ShardState;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,16 +17,16 @@ import org.jspecify.annotations.Nullable;
 public final class ClampedStore {
     private record StaleValue(long originOffset, long replacingRevision) {}
 
-    private final ShardState state;
+    private final StoredState state;
     private final FencedPartition partition;
 
     /** The highest origin offset that clients may still read for a position whose value was lowered or deleted. */
-    private final Map<PositionState, StaleValue> staleValues = new HashMap<>();
+    private final Map<ShardPosition, StaleValue> staleValues = new HashMap<>();
 
     private boolean loaded;
 
     /** {@code onStored} runs when a write has become durable. */
-    public ClampedStore(ShardSession session, ShardState state, Runnable onStored) {
+    public ClampedStore(ShardSession session, StoredState state, Runnable onStored) {
         this.state = state;
         ByteString claimKey = ByteString.copyFrom(ClampedPosition.encodeKey(
                 session.getControlGroup(), session.getShard().getOffsetsPartition()));
@@ -47,11 +46,10 @@ public final class ClampedStore {
     /** Writes the changes of the state, which must have been replayed. */
     public void storeChanges() {
         staleValues.values().removeIf(stale -> partition.isDurable(stale.replacingRevision()));
-        List<PositionState> changedPositions = state.clampedPositionsToStore.drain();
+        List<? extends ShardPosition> changedPositions = state.drainClampedChanges();
         if (!loaded && partition.isClaimed()) {
             loaded = true;
-            changedPositions = state.groups.values().stream()
-                    .flatMap(group -> group.positions.values().stream())
+            changedPositions = state.streamPositions()
                     .filter(position -> position.getUnclamped() != null)
                     .toList();
             Set<ByteString> keys =
@@ -63,7 +61,7 @@ public final class ClampedStore {
     }
 
     /** Sets the value of a translation that is about to be committed, until {@link #restoreValue}. */
-    public void putValue(PositionState position, @Nullable OriginPosition unclamped, long committedOffset) {
+    public void putValue(ShardPosition position, @Nullable OriginPosition unclamped, long committedOffset) {
         if (loaded) {
             ByteString key = encodeKey(position);
             ByteString previous = partition.findValue(key);
@@ -89,15 +87,15 @@ public final class ClampedStore {
     }
 
     /** Returns whether a client that starts at {@code start} could drop records because of a replaced value. */
-    public boolean hasStaleValue(PositionState position, OriginPosition start) {
+    public boolean hasStaleValue(ShardPosition position, OriginPosition start) {
         StaleValue stale = staleValues.isEmpty() ? null : staleValues.get(position);
         return stale != null && stale.originOffset() > start.offset();
     }
 
     /** Sets the value that the state has. It applies only together with a committed offset. */
-    public void restoreValue(PositionState position) {
+    public void restoreValue(ShardPosition position) {
         long offset = position.getCommittedOffset();
-        putValue(position, offset == PositionState.NO_OFFSET ? null : position.getUnclamped(), offset);
+        putValue(position, offset == ShardPosition.NO_OFFSET ? null : position.getUnclamped(), offset);
     }
 
     public void sendChanges() {
@@ -122,7 +120,7 @@ public final class ClampedStore {
         return partition.findDelay();
     }
 
-    private static ByteString encodeKey(PositionState position) {
-        return ByteString.copyFrom(ClampedPosition.encodeKey(position.group.name, position.partition));
+    private static ByteString encodeKey(ShardPosition position) {
+        return ByteString.copyFrom(ClampedPosition.encodeKey(position.getGroupName(), position.getPartition()));
     }
 }

@@ -4,7 +4,6 @@ import io.sitemirror.worker.kafka.group.GroupWriter.KeyValue;
 import io.sitemirror.worker.position.session.ShardClaim;
 import io.sitemirror.worker.position.session.ShardSession;
 import io.sitemirror.worker.position.session.WriteDelay;
-import io.sitemirror.worker.position.state.ShardState;
 import io.sitemirror.worker.proto.StoredShardProgress;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -47,7 +46,7 @@ public final class StateStore {
 
     private final ShardSession session;
     private final ShardClaim claim;
-    private final ShardState state;
+    private final StoredState state;
     private final FencedPartition partition;
     private final ClampedStore clampedStore;
     private @Nullable Snapshot pendingSnapshot;
@@ -67,7 +66,7 @@ public final class StateStore {
     public StateStore(
             ShardSession session,
             ShardClaim claim,
-            ShardState state,
+            StoredState state,
             ClampedStore clampedStore,
             BiConsumer<StoredShardProgress, Set<Long>> onLoaded,
             Runnable onStored) {
@@ -113,7 +112,7 @@ public final class StateStore {
         boolean required = state.isStoreRequired();
         StoredShardProgress snapshotProgress = progress.get();
         Runnable completionTask = state.takeStoreCompletionTask();
-        StateCodec.drainChanges(state, snapshotProgress).forEach(record -> StateRecords.putRecord(partition, record));
+        state.drainChanges(snapshotProgress).forEach(record -> StateRecords.putRecord(partition, record));
         // Before the progress, it would hide a restart from the successor of an owner that fails in between.
         StateRecords.putLeaderEpoch(partition);
         partition.sendChanges();
@@ -160,7 +159,7 @@ public final class StateStore {
         try {
             Map<ByteBuffer, ByteBuffer> records = StateRecords.selectRecords(content);
             tombstones = StateCodec.removeOtherGroups(records, session.getShard()::containsGroup);
-            progress = StateCodec.restoreState(records, state);
+            progress = state.restoreState(records);
         } catch (IOException e) {
             session.fail(new KafkaException(
                     "Cannot decode " + session.getShard().getStatePartition() + ": " + e.getMessage(), e));

@@ -5,13 +5,12 @@ import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.kafka.PartitionMaps;
 import io.sitemirror.worker.kafka.TopicIds;
 import io.sitemirror.worker.position.model.Checkpoint;
-import io.sitemirror.worker.position.model.CheckpointCell;
-import io.sitemirror.worker.position.model.CheckpointVersion;
 import io.sitemirror.worker.proto.CheckpointGeneration;
 import io.sitemirror.worker.proto.CheckpointUpdate;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -23,15 +22,15 @@ public final class CheckpointDecoder {
     private static final int MAX_SITE_COUNT = 256;
 
     /** A checkpoint of {@code group} for a partition under its local name. */
-    public record Row(String group, TopicPartition partition, Checkpoint checkpoint) {}
+    public record Row(String group, TopicPartition partition, WireCheckpoint checkpoint) {}
 
     private record Topic(String localName, Uuid id) {}
 
-    private static final class ReceivedPosition extends CheckpointCell {
+    private static final class ReceivedPosition extends WireCell {
         final String group;
         final TopicPartition partition;
 
-        ReceivedPosition(String group, TopicPartition partition, Checkpoint checkpoint) {
+        ReceivedPosition(String group, TopicPartition partition, WireCheckpoint checkpoint) {
             super(checkpoint);
             this.group = group;
             this.partition = partition;
@@ -41,11 +40,14 @@ public final class CheckpointDecoder {
     private final List<ReceivedPosition> positions = new ArrayList<>();
     private final List<String> groups = new ArrayList<>();
     private final List<Topic> topics = new ArrayList<>();
-    private final List<CheckpointVersion> versions = new ArrayList<>();
+    private final List<WireVersion> versions = new ArrayList<>();
     private final String localSite;
     private final String peerSite;
+    private final Function<CheckpointGeneration, WireVersion> versionDecoder;
 
-    public CheckpointDecoder(String localSite, String peerSite) {
+    public CheckpointDecoder(
+            String localSite, String peerSite, Function<CheckpointGeneration, WireVersion> versionDecoder) {
+        this.versionDecoder = versionDecoder;
         this.localSite = localSite;
         this.peerSite = peerSite;
     }
@@ -89,7 +91,7 @@ public final class CheckpointDecoder {
             checkField(
                     version.containsCounters(version.getSite()) && version.getCountersCount() <= MAX_SITE_COUNT,
                     "version");
-            versions.add(CheckpointVersion.fromProto(version));
+            versions.add(versionDecoder.apply(version));
         }
     }
 
@@ -132,7 +134,7 @@ public final class CheckpointDecoder {
         return new ReceivedPosition(
                 groups.get(columns.group.decode(update.getGroupIndexDeltas(index))),
                 PartitionMaps.internPartition(new TopicPartition(topic.localName(), partition)),
-                new Checkpoint(
+                new WireCheckpoint(
                         versions.get(columns.version.decode(update.getGenerationIndexDeltas(index))),
                         new OriginPosition(topic.id(), update.getLeaderEpochs(index), offset),
                         metadata));

@@ -3,8 +3,6 @@ package io.sitemirror.worker.position.wire;
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.worker.kafka.TopicIds;
 import io.sitemirror.worker.position.model.Checkpoint;
-import io.sitemirror.worker.position.model.CheckpointCell;
-import io.sitemirror.worker.position.model.CheckpointVersion;
 import io.sitemirror.worker.proto.CheckpointUpdate;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -22,10 +20,10 @@ public final class CheckpointEncoder {
 
     private record TopicKey(String site, String name, Uuid id) {}
 
-    private static final class SentPosition extends CheckpointCell {
+    private static final class SentPosition extends WireCell {
         final int index;
 
-        SentPosition(int index, Checkpoint checkpoint) {
+        SentPosition(int index, WireCheckpoint checkpoint) {
             super(checkpoint);
             this.index = index;
         }
@@ -33,7 +31,7 @@ public final class CheckpointEncoder {
 
     private final Map<String, SentGroup> groups = new HashMap<>();
     private final Map<TopicKey, Integer> topics = new HashMap<>();
-    private final Map<CheckpointVersion, Integer> versions = new HashMap<>();
+    private final Map<WireVersion, Integer> versions = new HashMap<>();
     private CheckpointUpdate.Builder update = CheckpointUpdate.newBuilder().setReset(true);
     private DeltaColumns columns = new DeltaColumns();
     private int textLength;
@@ -48,7 +46,7 @@ public final class CheckpointEncoder {
         return update.getOffsetDeltasCount() >= MAX_ROWS_PER_UPDATE || textLength >= MAX_TEXT_LENGTH_PER_UPDATE;
     }
 
-    public void addCheckpoint(String group, OriginPartition partition, Checkpoint checkpoint) {
+    public void addCheckpoint(String group, OriginPartition partition, WireCheckpoint checkpoint) {
         SentGroup sentGroup = findOrAddGroup(group);
         int topicIndex = findOrAddTopic(new TopicKey(
                 partition.site(), partition.topic(), checkpoint.position().topicId()));
@@ -56,14 +54,15 @@ public final class CheckpointEncoder {
         SentPosition sent = sentGroup.positions().get(key);
         if (sent == null || !sent.equalsExceptOffset(checkpoint)) {
             addDetails(sentGroup.index(), topicIndex, partition.partition(), checkpoint);
-        }
-        if (sent == null) {
-            sent = new SentPosition(positionCount++, checkpoint.withOffset(0));
-            sentGroup.positions().put(key, sent);
+            if (sent == null) {
+                sent = new SentPosition(positionCount++, checkpoint);
+                sentGroup.positions().put(key, sent);
+            }
+            sent.setDetails(checkpoint);
         }
         update.addPositionIndexDeltas(columns.position.encode(sent.index));
         update.addOffsetDeltas(checkpoint.position().offset() - sent.getOffset());
-        sent.setCheckpoint(checkpoint);
+        sent.setOffset(checkpoint.position().offset());
     }
 
     /** Returns the rows that were added since the last call. */
@@ -94,7 +93,7 @@ public final class CheckpointEncoder {
         });
     }
 
-    private void addDetails(int groupIndex, int topicIndex, int partition, Checkpoint checkpoint) {
+    private void addDetails(int groupIndex, int topicIndex, int partition, WireCheckpoint checkpoint) {
         int versionIndex = versions.computeIfAbsent(checkpoint.version(), version -> {
             update.addGenerations(version.toProto());
             return versions.size();

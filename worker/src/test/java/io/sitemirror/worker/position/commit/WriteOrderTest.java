@@ -27,7 +27,7 @@ class WriteOrderTest {
         Write latest = createWrite("latest");
         Write pending = createWrite("pending");
         new ShardSummary(new ProblemRegistry(), source -> 0).setPending(pending.position());
-        List<Write> writes = List.of(unsent, latest, pending);
+        List<OffsetWrite> writes = List.of(unsent, latest, pending);
         WriteOrder order = new WriteOrder();
 
         order.recordUnsent(List.of(unsent.position()));

@@ -26,7 +26,7 @@ class CheckpointCodecTest {
     private static final List<String> SITE_NAMES = List.of("north", "east", "harbor");
 
     private final CheckpointEncoder encoder = new CheckpointEncoder();
-    private final CheckpointDecoder decoder = new CheckpointDecoder("east", "north");
+    private final CheckpointDecoder decoder = new CheckpointDecoder("east", "north", CheckpointVersion::fromProto);
     private final Random random = new Random(1);
 
     @Test
@@ -47,11 +47,13 @@ class CheckpointCodecTest {
 
     @Test
     void encodesAnAdvanceAsTwoDeltas() {
-        Checkpoint checkpoint = addRandomRow(encoder).checkpoint();
+        Checkpoint checkpoint = Checkpoint.fromWire(addRandomRow(encoder).checkpoint());
         OriginPartition partition = new OriginPartition("north", "other", 0);
-        encoder.addCheckpoint("billing", partition, checkpoint.withOffset(1_000_000));
+        encoder.addCheckpoint(
+                "billing", partition, checkpoint.withOffset(1_000_000).toWire());
         encoder.finishUpdate();
-        encoder.addCheckpoint("billing", partition, checkpoint.withOffset(1_000_025));
+        encoder.addCheckpoint(
+                "billing", partition, checkpoint.withOffset(1_000_025).toWire());
 
         assertThat(encoder.finishUpdate().build())
                 .isEqualTo(CheckpointUpdate.newBuilder()
@@ -112,7 +114,7 @@ class CheckpointCodecTest {
                 "é".repeat(random.nextInt(9) / 8));
         String group = "group\n" + random.nextInt(5);
         OriginPartition partition = new OriginPartition(SITE_NAMES.get(random.nextInt(3)), "orders", random.nextInt(4));
-        target.addCheckpoint(group, partition, checkpoint);
-        return new CheckpointDecoder.Row(group, partition.toLocalPartition("east"), checkpoint);
+        target.addCheckpoint(group, partition, checkpoint.toWire());
+        return new CheckpointDecoder.Row(group, partition.toLocalPartition("east"), checkpoint.toWire());
     }
 }

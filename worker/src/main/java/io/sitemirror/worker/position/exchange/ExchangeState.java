@@ -1,0 +1,16 @@
+package io.sitemirror.worker.position.exchange;
+
+import io.sitemirror.worker.position.wire.CheckpointDecoder;
+
+/** The part of a shard's state that the connections to other sites read and change. */
+public interface ExchangeState {
+    ShardExport createExport(ExportTarget target);
+
+    /** Merges a row that a worker of {@code sender} has sent. Its checkpoint can be that of any site. */
+    void importRow(String sender, CheckpointDecoder.Row row);
+
+    /** Records that the local clock is {@code offsetMs} ahead of that of {@code site}. */
+    default void setClockOffset(String site, long offsetMs) {}
+
+    int countPositions();
+}

@@ -1,0 +1,47 @@
+package io.sitemirror.worker.position.wire;
+
+import io.sitemirror.client.OriginPosition;
+import java.util.Objects;
+import org.apache.kafka.common.Uuid;
+
+/** Holds a connection's last checkpoint of one position by value, so that an advance stores no reference to a new object. */
+class WireCell {
+    private WireVersion version;
+    private Uuid topicId;
+    private String metadata;
+    private int leaderEpoch;
+    private long offset;
+
+    WireCell(WireCheckpoint checkpoint) {
+        version = checkpoint.version();
+        topicId = checkpoint.position().topicId();
+        metadata = checkpoint.metadata();
+        leaderEpoch = checkpoint.position().leaderEpoch();
+    }
+
+    final WireCheckpoint getCheckpoint() {
+        return new WireCheckpoint(version, new OriginPosition(topicId, leaderEpoch, offset), metadata);
+    }
+
+    final void setDetails(WireCheckpoint checkpoint) {
+        version = checkpoint.version();
+        topicId = checkpoint.position().topicId();
+        metadata = checkpoint.metadata();
+        leaderEpoch = checkpoint.position().leaderEpoch();
+    }
+
+    final long getOffset() {
+        return offset;
+    }
+
+    final void setOffset(long newOffset) {
+        offset = newOffset;
+    }
+
+    final boolean equalsExceptOffset(WireCheckpoint checkpoint) {
+        return Objects.equals(version, checkpoint.version())
+                && Objects.equals(topicId, checkpoint.position().topicId())
+                && metadata.equals(checkpoint.metadata())
+                && leaderEpoch == checkpoint.position().leaderEpoch();
+    }
+}
