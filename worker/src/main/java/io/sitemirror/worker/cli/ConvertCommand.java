@@ -4,6 +4,7 @@ import io.sitemirror.worker.migration.ConfigConverter;
 import io.sitemirror.worker.migration.ConfigConverter.Conversion;
 import io.sitemirror.worker.status.ProblemRegistry;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -16,8 +17,12 @@ import picocli.CommandLine.Spec;
         description =
                 "Convert a MirrorMaker 2 configuration. Prints the file to standard output, and all differences to standard error.")
 final class ConvertCommand implements Callable<Integer> {
-    @Parameters(paramLabel = "FILE", description = "The properties file of connect-mirror-maker.sh.")
-    private Path file;
+    @Parameters(
+            paramLabel = "FILE",
+            description =
+                    "The properties file of connect-mirror-maker.sh, or the .json and .yaml files of all connectors or Strimzi resources.",
+            arity = "1..*")
+    private List<Path> files;
 
     @Mixin
     private Output output;
@@ -27,7 +32,7 @@ final class ConvertCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        Conversion conversion = ConfigConverter.convertFile(file);
+        Conversion conversion = ConfigConverter.convertFiles(files);
         output.printReport(conversion, () -> {
             conversion.yaml().lines().forEach(output::printLine);
             conversion.notes().forEach(note -> printDiagnostic("note: " + note));

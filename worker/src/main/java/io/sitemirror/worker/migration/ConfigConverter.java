@@ -8,7 +8,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -22,7 +21,7 @@ import org.yaml.snakeyaml.Yaml;
 /** Converts a MirrorMaker 2 configuration, or refuses one whose selection of data has no equivalent. */
 public final class ConfigConverter {
     /** Any other key may be a line of a multi-line secret whose continuation backslash is missing. */
-    private static final Pattern PRINTABLE_KEY = Pattern.compile("[\\w>-]+(\\.[\\w-]+)+|[a-z]{1,16}");
+    private static final Pattern PRINTABLE_KEY = Pattern.compile("[\\w>#-]+(\\.[\\w-]+)+|[a-z]{1,16}");
 
     private static final Pattern STATE_NAME_KEY = Pattern.compile(
             "(.*\\.)?(offset\\.storage\\.topic|group\\.id|(source|target)\\.cluster\\.alias)|(.*->[^.]*\\.)?name");
@@ -36,7 +35,6 @@ public final class ConfigConverter {
      */
     public record Conversion(String yaml, List<String> notes, List<String> ignoredKeys) {}
 
-    private final Set<String> notes = new LinkedHashSet<>();
     private final MirrorMakerProperties properties;
     private final List<String> aliases;
     private final List<FlowConverter> flows;
@@ -55,9 +53,7 @@ public final class ConfigConverter {
         for (String source : aliases) {
             aliases.stream()
                     .filter(target -> !target.equals(source))
-                    .map(target -> new FlowConverter(properties, source, target, notes))
-                    .filter(FlowConverter::isEnabled)
-                    .forEach(flows::add);
+                    .forEach(target -> flows.addAll(FlowConverter.findEnabledFlows(properties, source, target)));
         }
         if (flows.isEmpty()) {
             throw properties.createError("no flow is enabled; expected a line such as '" + aliases.get(0) + "->"
@@ -65,18 +61,18 @@ public final class ConfigConverter {
         }
     }
 
-    /** Converts {@code file}, or throws {@link InvalidConfigException}. */
-    public static Conversion convertFile(Path file) {
-        Conversion conversion = new ConfigConverter(MirrorMakerProperties.read(file)).convertProperties();
-        ConfigReader.parse(conversion.yaml(), Path.of(file + " (converted)"), null);
+    /** Converts {@code files}, or throws {@link InvalidConfigException}. */
+    public static Conversion convertFiles(List<Path> files) {
+        Conversion conversion = new ConfigConverter(MirrorMakerProperties.read(files)).convertProperties();
+        ConfigReader.parse(conversion.yaml(), Path.of(files.get(0) + " (converted)"), null);
         return conversion;
     }
 
     private Conversion convertProperties() {
-        notes.add(
+        properties.addNote(
                 "Replace each site's 'workers' address, provide the 'tls' files, and add 'links' to limit bandwidth.");
         Map<String, Object> sites = new LinkedHashMap<>();
-        aliases.forEach(alias -> sites.put(alias, new SiteConverter(properties, notes).convertSite(alias)));
+        aliases.forEach(alias -> sites.put(alias, new SiteConverter(properties).convertSite(alias)));
         Map<String, Object> document = new LinkedHashMap<>();
         document.put("sites", sites);
         document.put("tls", new TreeMap<>(Map.of("ca", "ca.pem", "certificate", "site.pem", "key", "site-key.pem")));
@@ -87,24 +83,24 @@ public final class ConfigConverter {
         document.put(
                 "migration",
                 new TreeMap<>(Map.of("adopt-topics", properties.isDedicatedMode(), "compatibility-topics", false)));
-        notes.add(
+        properties.addNote(
                 properties.isDedicatedMode()
                         ? "'adopt-topics' continues the existing remote topics once MirrorMaker 2 has stopped."
-                        : "To continue the existing remote topics, list each flow's connector name, Connect group and offset topic in 'migration.connectors', and set 'adopt-topics'. Add the certificates and credentials that the Connect workers or Kubernetes Secrets provided.");
-        notes.add("Set 'compatibility-topics' if applications call RemoteClusterUtils.");
+                        : "To continue the existing remote topics, list each flow's connector name, Connect group and offset topic in 'migration.connectors', and set 'adopt-topics'. Add any certificates and credentials that the Connect workers provided.");
+        properties.addNote("Set 'compatibility-topics' if applications call RemoteClusterUtils.");
         List<String> ignoredKeys = listIgnoredKeys();
         DumperOptions options = new DumperOptions();
         options.setDefaultFlowStyle(DumperOptions.FlowStyle.BLOCK);
         options.setDereferenceAliases(true);
         options.setSplitLines(false);
-        return new Conversion(new Yaml(options).dump(document), List.copyOf(notes), ignoredKeys);
+        return new Conversion(new Yaml(options).dump(document), properties.getNotes(), ignoredKeys);
     }
 
     private Map<String, Object> convertFlow(FlowConverter flow) {
         flows.stream()
                 .filter(next ->
                         next.source().equals(flow.target()) && !next.target().equals(flow.source()))
-                .forEach(next -> notes.add(
+                .forEach(next -> properties.addNote(
                         "Copies are not copied again: %2$s.%1$s.TOPIC at %3$s is no longer updated. A flow from %1$s to %3$s provides %1$s.TOPIC."
                                 .formatted(flow.source(), flow.target(), next.target())));
         Map<String, Object> section = new LinkedHashMap<>();
@@ -120,8 +116,10 @@ public final class ConfigConverter {
     private Map<String, Object> convertTopics() {
         Map<String, Object> section = new LinkedHashMap<>();
         section.put("exclude", List.of("heartbeats", "__.*", "\\..*", ".*[-.]internal"));
-        notes.add(
+        properties.addNote(
                 "Topics that end in '-internal' or '.internal' are excluded, as by MirrorMaker 2 before Kafka 4.0. Remove that pattern to mirror them.");
+        properties.addNote(
+                "Kafka Connect's config, offset and status topics are mirrored only if 'topics.include' has their exact names.");
         if (getCommonValue(FlowConverter::startsAtLatest, "'auto.offset.reset'")) {
             section.put("rules", List.of(new TreeMap<>(Map.of("pattern", ".*", "start", "latest"))));
         }
@@ -129,10 +127,14 @@ public final class ConfigConverter {
     }
 
     private Map<String, Object> convertGroups() {
-        notes.add(
-                "Positions of mirrored groups are sent to all sites, also against the direction of a flow, so that groups can move back.");
-        return toSection(getCommonValue(
-                FlowConverter::convertGroupFilter, "'groups', 'groups.exclude' or 'emit.checkpoints.enabled'"));
+        Filter filter = getCommonValue(
+                FlowConverter::convertGroupFilter,
+                "'groups', 'groups.exclude' or 'emit.checkpoints.enabled' (false without a MirrorCheckpointConnector)");
+        properties.addNote(
+                filter.include().isEmpty()
+                        ? "No group is mirrored, so no consumer can fail over: the input has no enabled MirrorCheckpointConnector, or it selects no group. Name that connector's file in the same command, or list the groups in 'groups.include'."
+                        : "Positions of mirrored groups are sent to all sites, also against the direction of a flow, so that groups can move back.");
+        return toSection(filter);
     }
 
     private <T> T getCommonValue(Function<FlowConverter, T> getValue, String keys) {
@@ -154,10 +156,11 @@ public final class ConfigConverter {
                 .map(flow -> flow.getBoolean("sync.topic.acls.enabled", true))
                 .collect(Collectors.toSet());
         if (factors.size() > 1) {
-            notes.add("The flows differ in 'replication.factor'; the highest applies to all sites.");
+            properties.addNote("The flows differ in 'replication.factor'; the highest applies to all sites.");
         }
         if (aclSyncs.contains(true)) {
-            notes.add("MirrorMaker 2 mirrored topic ACLs. 'sync-acls' also mirrors group ACLs, so it is left off.");
+            properties.addNote(
+                    "MirrorMaker 2 mirrored topic ACLs. 'sync-acls' also mirrors group ACLs, so it is left off.");
         }
         return new TreeMap<>(Map.of("factor", Collections.max(factors), "sync-acls", false));
     }
@@ -168,12 +171,12 @@ public final class ConfigConverter {
                 .toList();
         int malformedCount = properties.getUnusedKeys().size() - keys.size();
         if (malformedCount > 0) {
-            notes.add(malformedCount
+            properties.addNote(malformedCount
                     + " lines have no valid key. They are not shown, because they may be part of a secret.");
         }
         for (String key : keys) {
             if (STATE_NAME_KEY.matcher(key).matches()) {
-                notes.add(
+                properties.addNote(
                         "'" + key
                                 + "' renames MirrorMaker 2's state; list the names that adoption needs in 'migration.connectors'.");
             } else if (TRANSFORM_KEY.matcher(key).matches()

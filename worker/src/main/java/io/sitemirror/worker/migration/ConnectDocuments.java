@@ -2,7 +2,6 @@ package io.sitemirror.worker.migration;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.sitemirror.worker.config.InvalidConfigException;
 import java.io.IOException;
 import java.io.Reader;
 import java.nio.file.Path;
@@ -11,16 +10,17 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.commons.lang3.StringUtils;
 import org.yaml.snakeyaml.LoaderOptions;
 import org.yaml.snakeyaml.Yaml;
 import org.yaml.snakeyaml.constructor.SafeConstructor;
 
-/** Rewrites Kafka Connect's connector JSON and Strimzi's {@code KafkaMirrorMaker2} as {@code mm2.properties}. */
+/** Rewrites Kafka Connect's connector JSON and Strimzi's resources as {@code mm2.properties}. */
 final class ConnectDocuments {
     private static final ObjectMapper JSON = new ObjectMapper();
     private static final Pattern CLUSTER_KEY = Pattern.compile("(source|target)\\.cluster\\.(.+)");
@@ -28,75 +28,77 @@ final class ConnectDocuments {
             "(source|target|producer)\\.(?:consumer|producer|admin|override)\\.((?:bootstrap|security|ssl|sasl)\\..+)");
     private static final Pattern CHECKPOINT_KEY =
             Pattern.compile("groups(\\..*)?|group\\.filter\\.class|(sync\\.group|emit\\.checkpoints)\\..*");
+    private static final Pattern TOPIC_FILTER_KEY = Pattern.compile("topics(\\..*)?|topic\\.filter\\.class");
 
-    private final Map<String, String> properties = new HashMap<>();
     private final Set<String> aliases = new LinkedHashSet<>();
-    private final Set<String> flowPrefixes = new HashSet<>();
-    private final Path file;
+    private final Map<String, Integer> sourceConnectorCounts = new HashMap<>();
+    private final Set<String> checkpointFlows = new HashSet<>();
+    private final MirrorMakerProperties result;
 
-    private ConnectDocuments(Path file) {
-        this.file = file;
+    ConnectDocuments(MirrorMakerProperties result) {
+        this.result = result;
     }
 
     static boolean isConnectFile(Path file) {
         return file.toString().matches("(?is).*\\.(json|ya?ml)");
     }
 
-    static Map<String, String> readProperties(Path file, Reader reader) throws IOException {
+    void readFile(Path file, Reader reader) throws IOException {
         List<Object> documents = new ArrayList<>();
         if (file.toString().matches("(?is).*\\.json")) {
             documents.addAll(JSON.readerFor(JsonNode.class).readValues(reader).readAll());
         } else {
             new Yaml(new SafeConstructor(new LoaderOptions())).loadAll(reader).forEach(documents::add);
         }
-        JsonNode root = JSON.valueToTree(documents);
-        ConnectDocuments result = new ConnectDocuments(file);
-        List<JsonNode> specs = root.findParents("mirrors");
-        specs.forEach(result::addStrimziSpec);
-        if (specs.isEmpty()) {
-            root.findParents("connector.class")
-                    .forEach(config -> result.addConnector(
-                            config.path("source.cluster.alias").asText("source"),
-                            config.path("target.cluster.alias").asText("target"),
-                            config.path("connector.class").asText(),
-                            toMap(config)));
+        addNode(JSON.valueToTree(documents), JSON.missingNode());
+    }
+
+    /** Adds the properties that follow from all files together. */
+    void finishReading() {
+        if (sourceConnectorCounts.isEmpty()) {
+            throw result.createError(
+                    "expected a MirrorSourceConnector, or a KafkaMirrorMaker2 resource with a 'sourceConnector'; name the files of all connectors in one command");
         }
-        if (result.flowPrefixes.isEmpty()) {
-            throw new InvalidConfigException(
-                    file + ": expected a MirrorSourceConnector or a KafkaMirrorMaker2 resource");
+        sourceConnectorCounts.keySet().stream()
+                .filter(flow -> !checkpointFlows.contains(flow))
+                .forEach(flow -> result.addValue(flow + ".emit.checkpoints.enabled", "false"));
+        result.addValue("clusters", String.join(",", aliases));
+    }
+
+    private void addNode(JsonNode node, JsonNode parent) {
+        if (node.has("mirrors")) {
+            addStrimziSpec(node);
+        } else if (node.has("connector.class")) {
+            addConnector(node.path("connector.class").asText(), toMap(node), parent);
+        } else if (node.has("class") && node.has("config")) {
+            // The spec of Strimzi's KafkaConnector resource.
+            addConnector(node.path("class").asText(), toMap(node.path("config")), node);
+        } else {
+            node.forEach(child -> addNode(child, node));
         }
-        result.flowPrefixes.forEach(
-                prefix -> result.properties.putIfAbsent(prefix + "emit.checkpoints.enabled", "false"));
-        result.properties.put("clusters", String.join(",", result.aliases));
-        return result.properties;
     }
 
     /** Version v1beta2 lists the clusters, and v1 nests them as {@code target} and {@code source}. */
     private void addStrimziSpec(JsonNode spec) {
-        spec.path("clusters").forEach(this::addStrimziCluster);
+        spec.path("clusters").forEach(cluster -> StrimziCluster.addCluster(cluster, result));
         for (JsonNode mirror : spec.path("mirrors")) {
             String source = mirror.has("source")
-                    ? addStrimziCluster(mirror.path("source"))
+                    ? StrimziCluster.addCluster(mirror.path("source"), result)
                     : mirror.path("sourceCluster").asText();
             String target = spec.has("target")
-                    ? addStrimziCluster(spec.path("target"))
+                    ? StrimziCluster.addCluster(spec.path("target"), result)
                     : mirror.path("targetCluster").asText();
-            if (mirror.has("sourceConnector")) {
-                addConnector(
-                        source, target, "MirrorSourceConnector", getStrimziConfig(mirror, "sourceConnector", "topics"));
-            }
-            if (mirror.has("checkpointConnector")) {
-                addConnector(
-                        source,
-                        target,
-                        "MirrorCheckpointConnector",
-                        getStrimziConfig(mirror, "checkpointConnector", "groups"));
-            }
+            addStrimziConnector(mirror, "Source", "topics", source, target);
+            addStrimziConnector(mirror, "Checkpoint", "groups", source, target);
         }
     }
 
-    private static Map<String, String> getStrimziConfig(JsonNode mirror, String connector, String filterKey) {
-        Map<String, String> config = toMap(mirror.path(connector).path("config"));
+    private void addStrimziConnector(JsonNode mirror, String kind, String filterKey, String source, String target) {
+        JsonNode connector = mirror.path(StringUtils.uncapitalize(kind) + "Connector");
+        if (connector.isMissingNode()) {
+            return;
+        }
+        Map<String, String> config = toMap(connector.path("config"));
         Map.of("Pattern", "", "ExcludePattern", ".exclude", "BlacklistPattern", ".blacklist")
                 .forEach((fieldSuffix, keySuffix) -> {
                     if (mirror.hasNonNull(filterKey + fieldSuffix)) {
@@ -105,59 +107,55 @@ final class ConnectDocuments {
                                 mirror.path(filterKey + fieldSuffix).asText());
                     }
                 });
-        return config;
+        config.put("source.cluster.alias", source);
+        config.put("target.cluster.alias", target);
+        addConnector("Mirror" + kind + "Connector", config, connector);
     }
 
-    /** Returns the cluster's alias. */
-    private String addStrimziCluster(JsonNode cluster) {
-        String alias = cluster.path("alias").asText();
-        Map<String, String> config = toMap(cluster.path("config"));
-        config.put("bootstrap.servers", cluster.path("bootstrapServers").asText());
-        String protocol = cluster.has("tls") ? "SSL" : "PLAINTEXT";
-        String authentication = cluster.path("authentication").path("type").asText();
-        if (authentication.matches("plain|scram-.*|oauth")) {
-            protocol = "SASL_" + protocol;
-            config.put(
-                    "sasl.mechanism",
-                    authentication.replace("oauth", "oauthbearer").toUpperCase(Locale.ROOT));
-            config.put("sasl.jaas.config", "");
-        }
-        config.put("security.protocol", protocol);
-        config.forEach((key, value) -> addProperty(alias + "." + key, value));
-        return alias;
-    }
-
-    private void addConnector(String source, String target, String connectorClass, Map<String, String> config) {
+    /** {@code definition} is the object that has the connector's run state. */
+    private void addConnector(String connectorClass, Map<String, String> config, JsonNode definition) {
         boolean checkpoints = connectorClass.contains("MirrorCheckpoint");
         if (!checkpoints && !connectorClass.contains("MirrorSource")) {
             return;
         }
-        String prefix = source + "->" + target + ".";
+        String source = config.getOrDefault("source.cluster.alias", "source");
+        String target = config.getOrDefault("target.cluster.alias", "target");
+        String flow = source + "->" + target;
+        String name = checkpoints
+                ? flow
+                : FlowConverter.getName(source, target, sourceConnectorCounts.merge(flow, 1, Integer::sum));
         aliases.addAll(List.of(source, target));
         config.keySet().removeAll(Set.of("name", "connector.class", "source.cluster.alias", "target.cluster.alias"));
         config.putIfAbsent(checkpoints ? "emit.checkpoints.enabled" : "enabled", "true");
-        flowPrefixes.add(prefix);
+        if (checkpoints) {
+            checkpointFlows.add(flow);
+        }
+        if (isSuspended(definition)) {
+            result.addNote(name + ": its " + connectorClass + " is paused or stopped, but is converted as if it ran.");
+        }
         config.forEach((key, value) -> {
             Matcher connection = (key.contains(".cluster.") ? CLUSTER_KEY : CLIENT_KEY).matcher(key);
             if (connection.matches()) {
-                addProperty(
-                        (connection.group(1).equals("source") ? source : target) + "." + connection.group(2), value);
+                result.addClusterValue(
+                        connection.group(1).equals("source") ? source : target, connection.group(2), value);
             } else if (CHECKPOINT_KEY.matcher(key).matches() == checkpoints) {
-                addProperty(prefix + key, value);
+                result.addValue(name + "." + key, value);
+            } else if (checkpoints && TOPIC_FILTER_KEY.matcher(key).matches()) {
+                result.addNote(name + ": a mirrored group's positions follow in all mirrored topics, whatever '" + key
+                        + "' of the MirrorCheckpointConnector selects.");
             }
         });
     }
 
-    private void addProperty(String key, String value) {
-        String earlierValue = properties.put(key, value);
-        if (earlierValue != null && !earlierValue.equals(value)) {
-            throw new InvalidConfigException(
-                    file + ": the connectors differ in '" + key + "'; give them the same value");
-        }
+    private static boolean isSuspended(JsonNode definition) {
+        return definition.path("pause").asBoolean()
+                || (definition.path("state").asText()
+                                + definition.path("initial_state").asText())
+                        .matches("(?i)paused|stopped");
     }
 
-    private static Map<String, String> toMap(JsonNode config) {
-        Map<String, String> values = new HashMap<>();
+    static Map<String, String> toMap(JsonNode config) {
+        Map<String, String> values = new TreeMap<>();
         for (Map.Entry<String, JsonNode> entry : config.properties()) {
             if (entry.getValue().isContainerNode()) {
                 throw new IllegalArgumentException("Expected a single value for " + entry.getKey());

@@ -4,18 +4,38 @@ import static io.sitemirror.worker.migration.MirrorMakerProperties.splitList;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
+import java.util.stream.Stream;
 
-/** Reads the effective settings of one enabled flow, and adds to {@code notes} what SiteMirror does differently. */
-record FlowConverter(MirrorMakerProperties properties, String source, String target, Set<String> notes) {
+/**
+ * Reads the effective settings of one flow, and notes what SiteMirror does differently.
+ *
+ * @param connectorNumber counts the source connectors from {@code source} to {@code target}, from 1
+ */
+record FlowConverter(MirrorMakerProperties properties, String source, String target, int connectorNumber) {
     private static final String PACKAGE = "org.apache.kafka.connect.mirror.";
 
     /** The patterns of a topic or group filter. */
     record Filter(List<String> include, List<String> exclude) {}
 
-    boolean isEnabled() {
+    /** Returns the enabled connectors from {@code source} to {@code target}. */
+    static List<FlowConverter> findEnabledFlows(MirrorMakerProperties properties, String source, String target) {
+        return Stream.iterate(
+                        1,
+                        number -> number == 1 || properties.hasKey(getName(source, target, number) + ".enabled"),
+                        number -> number + 1)
+                .map(number -> new FlowConverter(properties, source, target, number))
+                .filter(FlowConverter::isEnabled)
+                .toList();
+    }
+
+    /** Returns the prefix of a connector's keys, without its dot. */
+    static String getName(String source, String target, int connectorNumber) {
+        return source + "->" + target + (connectorNumber == 1 ? "" : "#" + connectorNumber);
+    }
+
+    private boolean isEnabled() {
         return getBoolean("enabled", false);
     }
 
@@ -41,8 +61,8 @@ record FlowConverter(MirrorMakerProperties properties, String source, String tar
         String consequence = " Copies are named " + source
                 + ".TOPIC, so the existing ones cannot be adopted: topics are copied again, and consumers need the new names.";
         if (!policy.equals(PACKAGE + "DefaultReplicationPolicy")) {
-            notes.add(getName() + ": " + policy + " has no equivalent." + consequence + " A flow from " + target
-                    + " mirrors the old copies unless you exclude them.");
+            properties.addNote(getName() + ": " + policy + " has no equivalent." + consequence + " A flow from "
+                    + target + " mirrors the old copies unless you exclude them.");
         } else {
             if (separator.isEmpty()) {
                 throw properties.createError(
@@ -56,7 +76,7 @@ record FlowConverter(MirrorMakerProperties properties, String source, String tar
                     .filter(alias -> !alias.equals(target))
                     .forEach(alias -> exclude.add(alias + separatorPattern + ".+"));
             if (!separator.equals(".")) {
-                notes.add(getName() + ": replication.policy.separator '" + separator + "' has no equivalent."
+                properties.addNote(getName() + ": replication.policy.separator '" + separator + "' has no equivalent."
                         + consequence);
             }
         }
@@ -64,6 +84,9 @@ record FlowConverter(MirrorMakerProperties properties, String source, String tar
     }
 
     Filter convertGroupFilter() {
+        if (connectorNumber > 1) {
+            return new FlowConverter(properties, source, target, 1).convertGroupFilter();
+        }
         Filter filter = convertFilter(
                 "groups", "group.filter.class", "DefaultGroupFilter", "console-consumer-.*, connect-.*, __.*");
         boolean commitsOffsets = getBoolean("sync.group.offsets.enabled", false);
@@ -71,7 +94,7 @@ record FlowConverter(MirrorMakerProperties properties, String source, String tar
             return new Filter(List.of(), filter.exclude());
         }
         if (!commitsOffsets) {
-            notes.add(getName()
+            properties.addNote(getName()
                     + ": sync.group.offsets.enabled was false, but SiteMirror commits the positions of all mirrored groups at "
                     + target + ".");
         }
@@ -115,6 +138,6 @@ record FlowConverter(MirrorMakerProperties properties, String source, String tar
     }
 
     String getName() {
-        return source + "->" + target;
+        return getName(source, target, connectorNumber);
     }
 }

@@ -6,6 +6,8 @@ import java.io.Reader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -13,42 +15,107 @@ import java.util.Properties;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
+import org.apache.commons.lang3.StringUtils;
 import org.jspecify.annotations.Nullable;
 import org.yaml.snakeyaml.error.YAMLException;
 import org.yaml.snakeyaml.reader.UnicodeReader;
 
-/** An {@code mm2.properties} file, which tracks the keys that a conversion has not used. */
+/** The settings of an {@code mm2.properties} file or of connectors, with the unused keys and the notes of a conversion. */
 final class MirrorMakerProperties {
     private static final int MAX_FILE_SIZE = 1 << 20;
 
-    private final Map<String, String> values = new TreeMap<>();
-    private final Set<String> unusedKeys;
-    private final Path file;
+    /** The keys of a cluster that affect the result. The others configure one Kafka Connect cluster, of which a site can have several. */
+    private static final Pattern SHARED_CLUSTER_KEY =
+            Pattern.compile("(\\w+\\.)?(" + SiteConverter.CONNECTION_KEY.pattern() + "|auto\\.offset\\.reset)");
 
-    private MirrorMakerProperties(Path file, Properties properties) {
-        this.file = file;
-        properties.forEach(
-                (key, value) -> values.put(key.toString(), value.toString().strip()));
-        unusedKeys = new TreeSet<>(values.keySet());
+    private final Map<String, String> values = new TreeMap<>();
+    private final Set<String> unusedKeys = new TreeSet<>();
+    private final Set<String> printableValues = new HashSet<>();
+    private final Set<String> notes = new LinkedHashSet<>();
+    private final List<Path> files;
+
+    private MirrorMakerProperties(List<Path> files) {
+        this.files = files;
     }
 
-    static MirrorMakerProperties read(Path file) {
-        Properties properties = new Properties();
+    /** Reads one properties file, or any number of files with connectors or Strimzi resources. */
+    static MirrorMakerProperties read(List<Path> files) {
+        MirrorMakerProperties result = new MirrorMakerProperties(files);
+        if (result.isDedicatedMode() && files.size() > 1) {
+            throw result.createError(
+                    "a properties file must be the only file; the names of the others must end in .json or .yaml");
+        }
+        ConnectDocuments documents = new ConnectDocuments(result);
+        files.forEach(file -> result.readFile(file, documents));
+        if (!result.isDedicatedMode()) {
+            documents.finishReading();
+        }
+        return result;
+    }
+
+    private void readFile(Path file, ConnectDocuments documents) {
         try (Reader reader = new UnicodeReader(Files.newInputStream(file))) {
             if (Files.size(file) > MAX_FILE_SIZE) {
                 throw new InvalidConfigException(file + ": the file exceeds the limit of " + MAX_FILE_SIZE + " bytes");
             }
-            if (ConnectDocuments.isConnectFile(file)) {
-                properties.putAll(ConnectDocuments.readProperties(file, reader));
-            } else {
+            if (isDedicatedMode()) {
+                Properties properties = new Properties();
                 properties.load(reader);
+                properties.forEach((key, value) -> addValue(key.toString(), value.toString()));
+            } else {
+                documents.readFile(file, reader);
             }
         } catch (IOException | IllegalArgumentException | YAMLException e) {
             throw new InvalidConfigException(file + ": cannot read the file as "
-                    + (ConnectDocuments.isConnectFile(file) ? "JSON or YAML" : "Java properties") + " in UTF-8 ("
+                    + (isDedicatedMode() ? "Java properties" : "JSON or YAML") + " in UTF-8 ("
                     + e.getClass().getSimpleName() + ")");
         }
-        return new MirrorMakerProperties(file, properties);
+    }
+
+    /** Adds a key, and refuses a second value for it. */
+    void addValue(String key, String value) {
+        unusedKeys.add(key);
+        String earlierValue = values.put(key, value.strip());
+        if (earlierValue != null && !earlierValue.equals(value.strip())) {
+            throw createError("the connectors differ in '" + key + "'; give them the same value");
+        }
+    }
+
+    void addClusterValue(String alias, String key, String value) {
+        if (SHARED_CLUSTER_KEY.matcher(key).matches() || !values.containsKey(alias + "." + key)) {
+            addValue(alias + "." + key, value);
+        }
+    }
+
+    /** Returns {@code value}, which the conversion has generated without a secret, and exempts it from masking. */
+    String markPrintable(String value) {
+        printableValues.add(value);
+        return value;
+    }
+
+    boolean isPrintable(String value) {
+        return printableValues.contains(value);
+    }
+
+    /** Returns a reference to an environment variable, and adds a note that names its {@code content}. */
+    String createPlaceholder(String alias, String key, String content) {
+        String variable = (alias + "_" + key).toUpperCase(Locale.ROOT).replaceAll("\\W|^(?=\\d)", "_");
+        addNote("Set the environment variable " + variable + " to " + content + " for the workers of " + alias + ".");
+        return "${env:" + variable + "}";
+    }
+
+    /** Adds one line that the operator must act on or know. */
+    void addNote(String note) {
+        notes.add(note);
+    }
+
+    List<String> getNotes() {
+        return List.copyOf(notes);
+    }
+
+    boolean hasKey(String key) {
+        return values.containsKey(key);
     }
 
     static List<String> splitList(String value) {
@@ -60,7 +127,7 @@ final class MirrorMakerProperties {
     }
 
     boolean isDedicatedMode() {
-        return !ConnectDocuments.isConnectFile(file);
+        return !files.stream().allMatch(ConnectDocuments::isConnectFile);
     }
 
     Set<String> getUnusedKeys() {
@@ -90,6 +157,6 @@ final class MirrorMakerProperties {
     }
 
     InvalidConfigException createError(String message) {
-        return new InvalidConfigException(file + ": " + message);
+        return new InvalidConfigException(StringUtils.join(files, ", ") + ": " + message);
     }
 }

@@ -219,7 +219,7 @@ class ConfigConverterTest {
     }
 
     private void convertFile(String name, String text) throws IOException {
-        conversion = ConfigConverter.convertFile(Files.writeString(directory.resolve(name), text));
+        conversion = ConfigConverter.convertFiles(List.of(Files.writeString(directory.resolve(name), text)));
         config = ConfigReader.parse(conversion.yaml(), directory.resolve("sitemirror.yaml"), null);
     }
 

@@ -86,7 +86,7 @@ final class MigrationFixture implements AutoCloseable {
     /** Converts MirrorMaker 2's file, and edits it as an operator would. */
     void convertConfig() throws IOException {
         addresses = findFreeAddresses(4);
-        String yaml = ConfigConverter.convertFile(propertiesFile)
+        String yaml = ConfigConverter.convertFiles(List.of(propertiesFile))
                 .yaml()
                 .replace("mirror.north.example:7400", addresses.get(0))
                 .replace("mirror.east.example:7400", addresses.get(1))
