@@ -25,6 +25,13 @@
       <artifactId>kafka-clients</artifactId>
     </dependency>
     <dependency>
+      <!-- kafka-clients needs it for OAuth logins, but does not declare it. -->
+      <groupId>org.bitbucket.b_c</groupId>
+      <artifactId>jose4j</artifactId>
+      <version>0.9.6</version>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-handler</artifactId>
     </dependency>

@@ -3,6 +3,10 @@ package io.sitemirror.packaging;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.worker.cli.Main;
+import java.io.File;
+import java.io.IOException;
+import java.net.URL;
+import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -51,6 +55,37 @@ class ReleaseArchiveIT {
     }
 
     @Test
+    void containsWhatKafkasOauthHandlerNeeds() throws Exception {
+        try (URLClassLoader loader = createLoader(release.home().resolve("lib"))) {
+            assertThat(loader.loadClass("org.apache.kafka.common.security.oauthbearer.DefaultJwtValidator")
+                            .getConstructors())
+                    .isNotEmpty();
+        }
+    }
+
+    @Test
+    void loadsAClassFromThePluginDirectory() throws Exception {
+        Files.writeString(workingDirectory.resolve("plugin.yaml"), """
+                sites:
+                  north: {bootstrap.servers: "127.0.0.1:1", workers: ["127.0.0.1:2"], sasl.login.class: %s}
+                  east: {bootstrap.servers: "127.0.0.1:3", workers: ["127.0.0.1:4"]}
+                tls: {enabled: false}
+                """.formatted(Test.class.getName()));
+        String[] command = {"./sitemirror", "positions", "--config=plugin.yaml", "--site=north", "--group=billing"};
+        assertThat(runProgram(2, command)).contains("could not be found", "'plugins'");
+
+        Files.copy(
+                Path.of(Test.class
+                        .getProtectionDomain()
+                        .getCodeSource()
+                        .getLocation()
+                        .toURI()),
+                Files.createDirectory(release.home().resolve("plugins")).resolve("plugin.jar"));
+
+        assertThat(runProgram(1, command)).doesNotContain("could not be found");
+    }
+
+    @Test
     void helpListsEveryWorkerCommand() throws Exception {
         String help = runProgram(0, "./sitemirror", "--help");
         assertThat(new CommandLine(new Main()).getSubcommands().keySet())
@@ -77,6 +112,14 @@ class ReleaseArchiveIT {
     @Test
     void refusesCommandsThatNeedACheckout() throws Exception {
         assertThat(runProgram(2, "./sitemirror", "demo")).contains("needs a source checkout");
+    }
+
+    private static URLClassLoader createLoader(Path directory) throws IOException {
+        List<URL> jars = new ArrayList<>();
+        for (File jar : directory.toFile().listFiles()) {
+            jars.add(jar.toURI().toURL());
+        }
+        return new URLClassLoader(jars.toArray(URL[]::new), ClassLoader.getPlatformClassLoader());
     }
 
     private static String runProgram(int expectedExitCode, String... command) throws Exception {

@@ -5,6 +5,7 @@ import io.sitemirror.worker.config.HostPort;
 import io.sitemirror.worker.config.InvalidConfigException;
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.kafka.KafkaClients;
+import io.sitemirror.worker.kafka.ListenerProbe;
 import io.sitemirror.worker.kafka.fetch.BrokerRangeReader;
 import io.sitemirror.worker.kafka.fetch.RangeReader;
 import io.sitemirror.worker.topic.TopicCatalog;
@@ -22,8 +23,20 @@ record LocalSite(String name, Path configFile, MirrorConfig config) {
         return new LocalSite(MirrorConfig.findSite(site, config.sites().keySet()), configFile, config);
     }
 
+    /** Throws {@link InvalidConfigException} if the brokers use another {@code security.protocol}. */
     KafkaClients createKafkaClients() {
+        if (probeListeners() instanceof ListenerProbe.Result.Mismatch mismatch) {
+            throw new InvalidConfigException(describeMismatch(mismatch));
+        }
         return new KafkaClients(config.getSite(name).kafkaProperties());
+    }
+
+    ListenerProbe.Result probeListeners() {
+        return new ListenerProbe(config.getSite(name).kafkaProperties()).probeListeners();
+    }
+
+    String describeMismatch(ListenerProbe.Result.Mismatch mismatch) {
+        return configFile + ", site " + name + ": " + mismatch.message();
     }
 
     TopicCatalog readCatalog() throws IOException {

@@ -85,7 +85,8 @@ final class Worker {
 
         Future<NettyTransport> transportStart = startTransport(site, config, addresses, problems);
         LibraryPreloader.waitForKafkaAndCodecs();
-        KafkaClients clients = localSite.createKafkaClients().withResponsiveBootstrapServers();
+        BrokerAccess brokerAccess = register(new BrokerAccess(localSite, config::get, problems));
+        KafkaClients clients = brokerAccess.getClients();
         Admin admin = createAdmin(clients, "admin");
         KafkaClients catalogClients = clients.withShortRequestTimeout();
         Admin catalogAdmin = createAdmin(catalogClients, "catalog");
@@ -165,7 +166,9 @@ final class Worker {
 
         components.push(() -> handOverShards(membership));
         LOG.info("Worker of site {} started: {}", site, addresses);
-        return catalogStore.getFatalError();
+        return catalogStore
+                .getFatalError()
+                .applyToEither(brokerAccess.watchProtocol(() -> catalog.get().loaded()), message -> message);
     }
 
     /** Starts what operators use: status, configuration reloads and verification. */

@@ -86,7 +86,8 @@ public final class ConfigReloader {
                         local.workers(),
                         local.clusterId(),
                         local.addressMap(),
-                        initialConfig.getSite(site).kafkaProperties()));
+                        KafkaProperties.mergeCredentials(
+                                initialConfig.getSite(site).kafkaProperties(), local.kafkaProperties())));
         TlsConfig tls = next.tls().enabled() == initialConfig.tls().enabled()
                 ? next.tls()
                 : config.get().tls();
@@ -112,8 +113,8 @@ public final class ConfigReloader {
                 problems.report(
                         "config_needs_restart",
                         file.toString(),
-                        "The Kafka properties of site " + site
-                                + " or tls.enabled changed; their previous values stay in effect.",
+                        "tls.enabled or Kafka properties of site " + site
+                                + " other than credentials changed; their previous values stay in effect.",
                         "Restart the workers one at a time.");
             }
             if (!newConfig.equals(config.get())) {

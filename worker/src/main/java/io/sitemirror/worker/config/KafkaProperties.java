@@ -1,6 +1,7 @@
 package io.sitemirror.worker.config;
 
 import io.sitemirror.worker.kafka.JaasConfigs;
+import java.util.Collections;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -15,6 +16,8 @@ import org.apache.kafka.common.config.SaslConfigs;
 
 /** Validates pass-through properties against the definitions in kafka-clients. */
 final class KafkaProperties {
+    private static final String PLUGIN_ADVICE =
+            "Put its jars into the directory 'plugins' beside 'bin', or into the one that SITEMIRROR_PLUGIN_DIRECTORY names.";
     private static final Map<String, ConfigKey> DEFINITIONS = new TreeMap<>();
 
     static {
@@ -27,6 +30,23 @@ final class KafkaProperties {
 
     static Set<String> getNames() {
         return DEFINITIONS.keySet();
+    }
+
+    /** Returns the credentials of {@code current}, which a running worker can renew, and the other properties of {@code initial}. */
+    static Map<String, String> mergeCredentials(Map<String, String> initial, Map<String, String> current) {
+        Map<String, String> properties = new TreeMap<>(current);
+        properties.keySet().removeIf(name -> !isCredential(name));
+        initial.forEach((name, value) -> {
+            if (!isCredential(name)) {
+                properties.put(name, value);
+            }
+        });
+        return Collections.unmodifiableMap(properties);
+    }
+
+    /** A property that Kafka does not define belongs to a plug-in. */
+    private static boolean isCredential(String name) {
+        return name.startsWith("ssl.") || name.startsWith("sasl.") || !DEFINITIONS.containsKey(name);
     }
 
     /** Throws {@link IllegalArgumentException} if Kafka defines {@code name} and rejects {@code value}. */
@@ -44,7 +64,8 @@ final class KafkaProperties {
                 definition.validator.ensureValid(name, parsedValue);
             }
         } catch (ConfigException e) {
-            throw new IllegalArgumentException(e.getMessage(), e);
+            throw new IllegalArgumentException(
+                    e.getMessage() + (definition.type == ConfigDef.Type.CLASS ? " " + PLUGIN_ADVICE : ""), e);
         }
     }
 

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.DefaultHostResolver;
@@ -71,21 +72,26 @@ public final class BrokerClient {
     private final AddressReuseDetector addressReuse;
     private final int requestTimeoutMs;
 
-    BrokerClient(Map<String, Object> clientProperties, Executor callbackExecutor) {
+    /** Only the credentials in {@code clientProperties} may change. */
+    BrokerClient(Supplier<Map<String, Object>> clientProperties, Executor callbackExecutor) {
         this(clientProperties, callbackExecutor, Time.SYSTEM, new DefaultHostResolver());
     }
 
     BrokerClient(
-            Map<String, Object> clientProperties, Executor callbackExecutor, Time systemTime, HostResolver resolver) {
+            Supplier<Map<String, Object>> clientProperties,
+            Executor callbackExecutor,
+            Time systemTime,
+            HostResolver resolver) {
         time = new MonotonicTime(systemTime);
         addressReuse = new AddressReuseDetector(resolver, DNS_EXECUTOR);
         this.callbackExecutor = callbackExecutor;
-        AdminClientConfig config = new AdminClientConfig(clientProperties);
+        AdminClientConfig config = new AdminClientConfig(clientProperties.get());
         LogContext logContext = new LogContext();
         requestTimeoutMs = config.getInt(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG);
         metadata = new TopicMetadata(logContext);
         Selector selector = new BrokerSelector(
                 config,
+                new RenewedChannelBuilder(clientProperties),
                 metrics,
                 time,
                 new ResponseMemoryPool(buffers, ResponseMemoryPool.DEFAULT_MAX_BYTES),

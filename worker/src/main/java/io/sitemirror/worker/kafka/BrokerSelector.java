@@ -5,10 +5,10 @@ import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import org.apache.kafka.clients.ClientUtils;
 import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.network.ChannelBuilder;
 import org.apache.kafka.common.network.NetworkReceive;
 import org.apache.kafka.common.network.Selector;
 import org.apache.kafka.common.protocol.Errors;
@@ -30,7 +30,12 @@ final class BrokerSelector extends Selector {
     private final ResponseMemoryPool buffers;
 
     BrokerSelector(
-            AbstractConfig config, Metrics metrics, Time time, ResponseMemoryPool buffers, LogContext logContext) {
+            AbstractConfig config,
+            ChannelBuilder channels,
+            Metrics metrics,
+            Time time,
+            ResponseMemoryPool buffers,
+            LogContext logContext) {
         super(
                 NetworkReceive.UNLIMITED,
                 config.getLong(CommonClientConfigs.CONNECTIONS_MAX_IDLE_MS_CONFIG),
@@ -40,8 +45,7 @@ final class BrokerSelector extends Selector {
                 Map.of(),
                 /* metricsPerConnection= */ false,
                 /* recordTimePerConnection= */ false,
-                // SASL compares its clock with the expiry of credentials.
-                ClientUtils.createChannelBuilder(config, Time.SYSTEM, logContext),
+                channels,
                 buffers,
                 logContext);
         this.buffers = buffers;

@@ -1,13 +1,18 @@
 package io.sitemirror.worker.kafka;
 
 import io.sitemirror.worker.runtime.Cancellable;
+import io.sitemirror.worker.runtime.ObservableValue;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -17,6 +22,7 @@ import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
@@ -39,7 +45,15 @@ public final class KafkaClients {
 
     private static final long IDLE_MARGIN_MS = 5_000;
 
-    private final Map<String, ?> siteProperties;
+    private static final Duration LOGIN_TIMEOUT = Duration.ofSeconds(5);
+
+    /** Counts renewals. Kafka shares one login among all clients whose properties with the prefix {@code sasl.} are equal. */
+    private static final String RENEWAL_PROPERTY = "sasl.sitemirror.renewal.count";
+
+    /** Shared with the factories that are derived from this one. */
+    private final ObservableValue<Map<String, ?>> siteProperties;
+
+    private final Consumer<Map<String, Object>> adjustProperties;
     private final Time systemTime;
     private @Nullable SiteEventLoops eventLoops;
 
@@ -48,8 +62,16 @@ public final class KafkaClients {
     }
 
     KafkaClients(Map<String, ?> siteProperties, Time systemTime) {
+        this(new ObservableValue<>(Map.copyOf(siteProperties)), properties -> {}, systemTime);
+    }
+
+    private KafkaClients(
+            ObservableValue<Map<String, ?>> siteProperties,
+            Consumer<Map<String, Object>> adjustProperties,
+            Time systemTime) {
+        this.siteProperties = siteProperties;
+        this.adjustProperties = adjustProperties;
         this.systemTime = systemTime;
-        this.siteProperties = Map.copyOf(siteProperties);
     }
 
     /** Initializes the schemas and error codes, which takes most of the time until a first response. */
@@ -63,46 +85,67 @@ public final class KafkaClients {
      * for the small requests that a starting worker sends with stock clients, which choose their own brokers.
      */
     public KafkaClients withShortRequestTimeout() {
-        Map<String, Object> properties = new HashMap<>(siteProperties);
-        properties.putIfAbsent(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG, "2000");
-        return new KafkaClients(properties, systemTime);
+        return withAdjustment(
+                properties -> properties.putIfAbsent(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG, "2000"));
     }
 
     /** Returns a factory whose clients omit a bootstrap server that is frozen now. Blocks for at most 2 s. */
     public KafkaClients withResponsiveBootstrapServers() {
-        Map<String, Object> properties = new HashMap<>(siteProperties);
         SiteEventLoops loops = retainEventLoops();
-        loops.getService()
+        Optional<String> bootstrapServers = loops.getService()
                 .getResponsiveServers()
                 .join()
-                .ifPresent(servers -> properties.put(
-                        CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG,
-                        servers.stream()
-                                .map(server -> Utils.formatAddress(server.host(), server.port()))
-                                .collect(Collectors.joining(","))));
+                .map(servers -> servers.stream()
+                        .map(server -> Utils.formatAddress(server.host(), server.port()))
+                        .collect(Collectors.joining(",")));
         loops.release();
-        return new KafkaClients(properties, systemTime);
+        return withAdjustment(properties -> bootstrapServers.ifPresent(
+                servers -> properties.put(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, servers)));
+    }
+
+    /**
+     * Logs in with {@code renewedProperties}, which may differ from the site's only in credentials, and with the current content of
+     * the files that they name. If a broker accepts that, all existing and future clients use them for new connections.
+     *
+     * @throws KafkaException if the login fails, in which case nothing changes
+     */
+    public void renewCredentials(Map<String, ?> renewedProperties) {
+        JaasConfigs.reloadJaasFile();
+        Map<String, Object> properties = new HashMap<>(renewedProperties);
+        properties.put(
+                RENEWAL_PROPERTY, siteProperties.get().get(RENEWAL_PROPERTY) instanceof Integer count ? count + 1 : 1);
+        Admin admin = new KafkaClients(properties, systemTime).createAdmin("login");
+        try {
+            admin.describeCluster(new DescribeClusterOptions().timeoutMs((int) LOGIN_TIMEOUT.toMillis()))
+                    .clusterId()
+                    .get();
+            siteProperties.set(Map.copyOf(properties));
+        } catch (ExecutionException e) {
+            throw new KafkaException(e.getCause());
+        } catch (InterruptedException e) {
+            throw new InterruptException(e);
+        } finally {
+            admin.close(Duration.ZERO);
+        }
     }
 
     /** Returns a mutable copy of the client properties, with the client ID {@code sitemirror-<name>} by default. */
     public Map<String, Object> createProperties(String name) {
         Map<String, Object> properties = new HashMap<>(DEFAULT_PROPERTIES);
         properties.put(CommonClientConfigs.CLIENT_ID_CONFIG, "sitemirror-" + name);
-        properties.putAll(siteProperties);
+        Map<String, Object> adjusted = new HashMap<>(siteProperties.get());
+        adjustProperties.accept(adjusted);
+        properties.putAll(adjusted);
         return properties;
     }
 
     public Admin createAdmin(String name) {
-        Map<String, Object> properties = createStockProperties(name);
-        properties.putIfAbsent(CommonClientConfigs.METRIC_REPORTER_CLASSES_CONFIG, "");
-        // An unused Admin closes its idle connections only when a metadata refresh wakes its thread.
-        properties.putIfAbsent(CommonClientConfigs.METADATA_MAX_AGE_CONFIG, IDLE_MARGIN_MS);
-        return RenewedAdmin.createAdmin(() -> Admin.create(properties), systemTime);
+        return RenewedAdmin.createAdmin(() -> Admin.create(createAdminProperties(name)), this::watchReplacements);
     }
 
     /**
      * Returns a consumer without a group, which creates no topic and resets its position to the log start. After a
-     * backward clock step, it throws a {@code WakeupException} so that the caller replaces it.
+     * backward clock step or a renewal of the credentials, it throws a {@code WakeupException} so that the caller replaces it.
      */
     public KafkaConsumer<byte[], byte[]> createConsumer(
             String name, IsolationLevel isolation, Map<String, ?> overrides) {
@@ -116,7 +159,7 @@ public final class KafkaClients {
         properties.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "earliest");
         properties.putAll(overrides);
         return new KafkaConsumer<>(properties, new ByteArrayDeserializer(), new ByteArrayDeserializer()) {
-            private final Cancellable watch = ClockStepDetector.watchClock(systemTime, this::wakeup);
+            private final Cancellable watch = watchReplacements(closeTimeout -> wakeup());
 
             @Override
             public void close() {
@@ -157,14 +200,41 @@ public final class KafkaClients {
 
     /** Starts a thread named {@code name} with its own broker connections. */
     public KafkaEventLoop startEventLoop(String name) {
-        return retainEventLoops().startEventLoop(name, createProperties(name));
+        return retainEventLoops().startEventLoop(name, () -> createProperties(name));
     }
 
     private synchronized SiteEventLoops retainEventLoops() {
         if (eventLoops == null || !eventLoops.tryRetain()) {
-            eventLoops = new SiteEventLoops(createProperties("metadata"));
+            eventLoops = new SiteEventLoops(() -> createProperties("metadata"));
         }
         return eventLoops;
+    }
+
+    private KafkaClients withAdjustment(Consumer<Map<String, Object>> adjustment) {
+        return new KafkaClients(siteProperties, adjustProperties.andThen(adjustment), systemTime);
+    }
+
+    /** After a clock step, the timeouts of pending calls are wrong, so those calls end at once. */
+    private Cancellable watchReplacements(Consumer<Duration> replaceClient) {
+        Map<String, ?> initialProperties = siteProperties.get();
+        Cancellable clockWatch = ClockStepDetector.watchClock(systemTime, () -> replaceClient.accept(Duration.ZERO));
+        Cancellable subscription = siteProperties.subscribe(Runnable::run, properties -> {
+            if (!properties.equals(initialProperties)) {
+                replaceClient.accept(LOGIN_TIMEOUT);
+            }
+        });
+        return () -> {
+            clockWatch.cancel();
+            subscription.cancel();
+        };
+    }
+
+    private Map<String, Object> createAdminProperties(String name) {
+        Map<String, Object> properties = createStockProperties(name);
+        properties.putIfAbsent(CommonClientConfigs.METRIC_REPORTER_CLASSES_CONFIG, "");
+        // An unused Admin closes its idle connections only when a metadata refresh wakes its thread.
+        properties.putIfAbsent(CommonClientConfigs.METADATA_MAX_AGE_CONFIG, IDLE_MARGIN_MS);
+        return properties;
     }
 
     /** A stock client keeps its bootstrap connection until that is idle, as which it also counts a slow request. */

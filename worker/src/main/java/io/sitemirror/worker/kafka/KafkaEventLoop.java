@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 
 /**
  * A thread that runs tasks, timers and broker I/O.
@@ -38,7 +39,10 @@ public final class KafkaEventLoop implements SystemClockScheduler, AutoCloseable
     private long coalescingEndNanos = System.nanoTime();
 
     KafkaEventLoop(
-            String name, Map<String, Object> clientProperties, ObservableValue<ClusterView> view, Runnable onStopped) {
+            String name,
+            Supplier<Map<String, Object>> clientProperties,
+            ObservableValue<ClusterView> view,
+            Runnable onStopped) {
         this.onStopped = onStopped;
         brokerClient = new BrokerClient(clientProperties, tasks::add);
         viewSubscription = view.subscribe(this, brokerClient::applyView);

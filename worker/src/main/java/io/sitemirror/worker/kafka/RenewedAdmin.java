@@ -6,29 +6,35 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.utils.Time;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
-/** Forwards to an {@link Admin} that is replaced after a backward clock step. Its pending calls then time out. */
+/** Forwards to an {@link Admin} that is replaced after a backward clock step or a renewal of the credentials. */
 final class RenewedAdmin implements InvocationHandler {
     private final Supplier<Admin> factory;
     private final Cancellable watch;
     private Admin delegate;
     private boolean closed;
 
-    private RenewedAdmin(Supplier<Admin> factory, Time time) {
+    private RenewedAdmin(Supplier<Admin> factory, ReplacementWatcher watcher) {
         this.factory = factory;
         delegate = factory.get();
-        watch = ClockStepDetector.watchClock(time, this::replaceDelegate);
+        watch = watcher.watchReplacements(this::replaceDelegate);
     }
 
-    static Admin createAdmin(Supplier<Admin> factory, Time time) {
+    /** Reports when a stock client must be replaced, with the time that its pending calls get to complete. */
+    @FunctionalInterface
+    interface ReplacementWatcher {
+        Cancellable watchReplacements(Consumer<Duration> replaceClient);
+    }
+
+    static Admin createAdmin(Supplier<Admin> factory, ReplacementWatcher watcher) {
         return (Admin) Proxy.newProxyInstance(
-                Admin.class.getClassLoader(), new Class<?>[] {Admin.class}, new RenewedAdmin(factory, time));
+                Admin.class.getClassLoader(), new Class<?>[] {Admin.class}, new RenewedAdmin(factory, watcher));
     }
 
     @Override
@@ -52,7 +58,7 @@ final class RenewedAdmin implements InvocationHandler {
         }
     }
 
-    private void replaceDelegate() {
+    private void replaceDelegate(Duration closeTimeout) {
         Admin previous;
         synchronized (this) {
             if (closed) {
@@ -62,12 +68,11 @@ final class RenewedAdmin implements InvocationHandler {
             try {
                 delegate = factory.get();
             } catch (KafkaException e) {
-                LoggerFactory.getLogger(RenewedAdmin.class)
-                        .warn("Cannot replace the admin client after a backward clock step: {}", e.toString());
+                LoggerFactory.getLogger(RenewedAdmin.class).warn("Cannot replace the admin client: {}", e.toString());
                 return;
             }
         }
 
-        previous.close(Duration.ZERO);
+        previous.close(closeTimeout);
     }
 }

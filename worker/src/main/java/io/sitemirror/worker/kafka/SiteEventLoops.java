@@ -2,6 +2,7 @@ package io.sitemirror.worker.kafka;
 
 import io.sitemirror.worker.runtime.ObservableValue;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /** The event loops of one site. Their {@link ClusterMetadataService} runs while any of them does. Thread-safe. */
 final class SiteEventLoops {
@@ -11,7 +12,7 @@ final class SiteEventLoops {
     private int userCount = 1;
 
     /** Starts the service, with the caller as its first user. */
-    SiteEventLoops(Map<String, Object> clientProperties) {
+    SiteEventLoops(Supplier<Map<String, Object>> clientProperties) {
         serviceLoop = new KafkaEventLoop("metadata", clientProperties, view, () -> {});
         service = ClusterMetadataService.create(serviceLoop, view);
         serviceLoop.start();
@@ -36,7 +37,7 @@ final class SiteEventLoops {
     }
 
     /** Starts an event loop that takes over the caller's use of the service. */
-    KafkaEventLoop startEventLoop(String name, Map<String, Object> clientProperties) {
+    KafkaEventLoop startEventLoop(String name, Supplier<Map<String, Object>> clientProperties) {
         KafkaEventLoop eventLoop = new KafkaEventLoop(name, clientProperties, view, this::release);
         eventLoop.start();
         return eventLoop;

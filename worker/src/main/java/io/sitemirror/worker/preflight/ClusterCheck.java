@@ -2,6 +2,7 @@ package io.sitemirror.worker.preflight;
 
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.kafka.KafkaClients;
+import io.sitemirror.worker.kafka.ListenerProbe;
 import io.sitemirror.worker.status.SiteStatus;
 import io.sitemirror.worker.topic.catalog.CatalogLog;
 import io.sitemirror.worker.topic.catalog.ClusterIdentity;
@@ -26,6 +27,11 @@ public final class ClusterCheck {
     public static void run(MirrorConfig config, String site, List<SiteStatus.Link> measuredLinks, Findings findings)
             throws InterruptedException {
         String bootstrapServers = config.getSite(site).kafkaProperties().get("bootstrap.servers");
+        if (new ListenerProbe(config.getSite(site).kafkaProperties()).probeListeners()
+                instanceof ListenerProbe.Result.Mismatch mismatch) {
+            findings.addFailure("brokers", mismatch.message(), "");
+            return;
+        }
         KafkaClients clients = new KafkaClients(config.getSite(site).kafkaProperties());
         try (Admin admin = clients.createAdmin("check")) {
             DescribeClusterResult cluster =

@@ -76,7 +76,8 @@ class BrokerClientTest {
         addressesByHost.put("127.0.0.1", cluster.getAddress(0));
         List.of(0, 1).forEach(id -> addressesByHost.put(cluster.getNode(id).host(), cluster.getAddress(id)));
         client = new BrokerClient(
-                Map.of("bootstrap.servers", "127.0.0.1:" + cluster.getNode(0).port()),
+                () -> Map.of(
+                        "bootstrap.servers", "127.0.0.1:" + cluster.getNode(0).port()),
                 Runnable::run,
                 systemTime,
                 host -> new InetAddress[] {addressesByHost.get(host)});

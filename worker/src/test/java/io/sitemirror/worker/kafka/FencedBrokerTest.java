@@ -23,7 +23,7 @@ class FencedBrokerTest {
             Node frozen = new Node(2, host, socket.getLocalPort());
             List<String> failedIds = new ArrayList<>();
             BrokerClient client =
-                    new BrokerClient(Map.of("bootstrap.servers", host + ":" + slow.port()), Runnable::run);
+                    new BrokerClient(() -> Map.of("bootstrap.servers", host + ":" + slow.port()), Runnable::run);
             try {
                 client.applyView(new ClusterView(Set.of(0, 2), slow));
                 for (Node node : List.of(slow, frozen, ConnectionRouter.getConnection(frozen, 2))) {

@@ -35,6 +35,7 @@ class ResponseMemoryTest {
     private final Metrics metrics = new Metrics();
     private final BrokerSelector selector = new BrokerSelector(
             new AdminClientConfig(Map.of("bootstrap.servers", "127.0.0.1:1")),
+            new RenewedChannelBuilder(() -> Map.of("bootstrap.servers", "127.0.0.1:1")),
             metrics,
             Time.SYSTEM,
             new ResponseMemoryPool(new BufferRecycler(), 2L * RESPONSE_SIZE),
