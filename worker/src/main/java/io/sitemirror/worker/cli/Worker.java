@@ -67,6 +67,8 @@ final class Worker {
             TopicManager topics,
             InternalTopics internalTopics) {}
 
+    private record MirrorServices(SourceService source, Sink sink, CheckpointService checkpoints) {}
+
     private final ProblemRegistry problems = new ProblemRegistry();
     private final Deque<AutoCloseable> components = new ConcurrentLinkedDeque<>();
     private final long startNanos = System.nanoTime();
@@ -116,6 +118,34 @@ final class Worker {
                 new PositionsClient(transport, site, List.of(addresses.advertised()))::findUnmatchedTopics,
                 problems));
         OffsetSyncs offsetSyncs = register(OffsetSyncs.start(config, clients, internalTopics, catalog, problems));
+        SharedServices shared = new SharedServices(
+                config,
+                clients,
+                offsetSyncs.getLogClients(),
+                admin,
+                transport,
+                membership,
+                catalog,
+                topics,
+                internalTopics);
+        MirrorServices mirror = startMirroring(site, shared, catalogStore, offsetSyncs);
+        startOperations(localSite, addresses, http, warmUp, mirror, shared);
+
+        components.push(() -> handOverShards(membership));
+        LOG.info("Worker of site {} started: {}", site, addresses);
+        return catalogStore
+                .getFatalError()
+                .applyToEither(brokerAccess.watchProtocol(() -> catalog.get().loaded()), message -> message);
+    }
+
+    /** Starts the copying of records and positions. */
+    private MirrorServices startMirroring(
+            String site, SharedServices shared, CatalogStore catalogStore, OffsetSyncs offsetSyncs) {
+        ObservableValue<MirrorConfig> config = shared.config();
+        KafkaClients clients = shared.clients();
+        NettyTransport transport = shared.transport();
+        GroupMembership membership = shared.membership();
+        ObservableValue<TopicCatalog> catalog = shared.catalog();
         StripedTransport dataTransport = new StripedTransport(transport);
         Sink sink = register(Sink.start(
                 site,
@@ -131,12 +161,12 @@ final class Worker {
                 site,
                 config,
                 clients,
-                admin,
+                shared.admin(),
                 transport,
                 membership,
                 catalog,
                 problems,
-                internalTopics,
+                shared.internalTopics(),
                 offsetSyncs::createTranslator,
                 catalogStore::storeRefillRelease));
         sink.deferCopyingWhile(checkpoints::isImportPending);
@@ -144,31 +174,7 @@ final class Worker {
         sink.throttleBacklogWhile(checkpoints::arePositionsBehind);
         SourceService source = register(SourceService.start(
                 site, config, clients, dataTransport, catalog, problems, checkpoints::arePositionsBehind));
-
-        startOperations(
-                localSite,
-                addresses,
-                http,
-                warmUp,
-                source,
-                sink,
-                checkpoints,
-                new SharedServices(
-                        config,
-                        clients,
-                        offsetSyncs.getLogClients(),
-                        admin,
-                        transport,
-                        membership,
-                        catalog,
-                        topics,
-                        internalTopics));
-
-        components.push(() -> handOverShards(membership));
-        LOG.info("Worker of site {} started: {}", site, addresses);
-        return catalogStore
-                .getFatalError()
-                .applyToEither(brokerAccess.watchProtocol(() -> catalog.get().loaded()), message -> message);
+        return new MirrorServices(source, sink, checkpoints);
     }
 
     /** Starts what operators use: status, configuration reloads and verification. */
@@ -177,9 +183,7 @@ final class Worker {
             WorkerAddresses addresses,
             HttpEndpoints http,
             WarmUp warmUp,
-            SourceService source,
-            Sink sink,
-            CheckpointService checkpoints,
+            MirrorServices mirror,
             SharedServices shared) {
         String site = localSite.name();
         ObservableValue<MirrorConfig> config = shared.config();
@@ -188,10 +192,10 @@ final class Worker {
         ScheduledExecutorService operations = DaemonThreads.createScheduledExecutor("operations");
         Supplier<WorkerSample> sampler = () -> new WorkerSample(
                 TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
-                sink.getStatus(),
-                checkpoints.getStatus(),
+                mirror.sink().getStatus(),
+                mirror.checkpoints().getStatus(),
                 transport.getTraffic(),
-                source.getUnsent());
+                mirror.source().getUnsent());
         MissingCopyTracker missingCopies =
                 new MissingCopyTracker(site, membership, config, shared.catalog(), shared.topics()::getExports);
         ProgressLog progress = ProgressLog.start(
