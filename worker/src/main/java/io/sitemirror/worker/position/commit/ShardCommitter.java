@@ -79,7 +79,7 @@ public final class ShardCommitter {
                         failure.toString());
                 nextTransactionNanos = Long.MIN_VALUE;
             }
-            List<PositionState> unsentPositions = transaction.getUnsentPositions();
+            List<ShardPosition> unsentPositions = transaction.getUnsentPositions();
             overloaded = failure == null && !unsentPositions.isEmpty();
             writeOrder.recordUnsent(unsentPositions);
             onFinished.accept(transaction.isComplete());
