@@ -173,7 +173,14 @@ final class Worker {
         sink.holdCopiesWhile(checkpoints::isRefillHeld);
         sink.throttleBacklogWhile(checkpoints::arePositionsBehind);
         SourceService source = register(SourceService.start(
-                site, config, clients, dataTransport, catalog, problems, checkpoints::arePositionsBehind));
+                site,
+                config,
+                clients,
+                dataTransport,
+                catalog,
+                sink.getCopyStates(),
+                problems,
+                checkpoints::arePositionsBehind));
         return new MirrorServices(source, sink, checkpoints);
     }
 

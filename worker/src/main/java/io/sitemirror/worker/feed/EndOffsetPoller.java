@@ -91,6 +91,7 @@ final class EndOffsetPoller implements ConnectionHandler {
     private void pollLaggingStreams() {
         long nowNanos = scheduler.getNanoTime();
         Map<Uuid, List<InboundStream>> streamsByTopic = streams.stream()
+                .filter(InboundStream::isServedByOrigin)
                 .filter(stream -> !stream.hasCaughtUp() || nowNanos - stream.getCaughtUpNanos() > MIN_LAG_NANOS)
                 .collect(Collectors.groupingBy(InboundStream::getTopicId, LinkedHashMap::new, Collectors.toList()));
         idleIntervalCount = streamsByTopic.isEmpty() ? idleIntervalCount + 1 : 0;

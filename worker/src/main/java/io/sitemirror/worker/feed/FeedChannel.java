@@ -33,12 +33,14 @@ final class FeedChannel implements ConnectionHandler {
     private final Transport transport;
     private final Scheduler scheduler;
     private final CreditPool creditPool;
+    private final SiteConnections siteConnections;
     private final ProblemRegistry problems;
     private final ReconnectingConnection connection;
     private final Cancellable silenceTimer;
     private @Nullable FeedSession session;
     private Cancellable endOffsetPoller = () -> {};
     private long stateChangeNanos;
+    private boolean countedAsOpen;
     private boolean everUsed;
     private boolean messageReceived;
 
@@ -48,10 +50,12 @@ final class FeedChannel implements ConnectionHandler {
             Scheduler scheduler,
             Transport transport,
             CreditPool creditPool,
+            SiteConnections siteConnections,
             ProblemRegistry problems) {
         this.site = site;
         this.scheduler = scheduler;
         this.creditPool = creditPool;
+        this.siteConnections = siteConnections;
         this.problems = problems;
         subject = site + " " + worker.address();
         this.worker = worker;
@@ -88,6 +92,7 @@ final class FeedChannel implements ConnectionHandler {
     void close() {
         endSession();
         connection.close();
+        setCountedAsOpen(false);
         silenceTimer.cancel();
         problems.clear(UNREACHABLE, subject);
     }
@@ -95,6 +100,7 @@ final class FeedChannel implements ConnectionHandler {
     @Override
     public void onOpen() {
         stateChangeNanos = scheduler.getNanoTime();
+        setCountedAsOpen(true);
         // A session holds credit and memory, which a channel that was only dialed in advance does not need.
         if (everUsed) {
             startSession();
@@ -115,7 +121,15 @@ final class FeedChannel implements ConnectionHandler {
     @Override
     public void onClose(Throwable cause) {
         stateChangeNanos = scheduler.getNanoTime();
+        setCountedAsOpen(false);
         endSession();
+    }
+
+    private void setCountedAsOpen(boolean open) {
+        if (open != countedAsOpen) {
+            countedAsOpen = open;
+            siteConnections.addConnections(site, open ? 1 : -1);
+        }
     }
 
     private void startSession() {

@@ -19,6 +19,9 @@ public interface FeedListener {
     /** The origin's last stable offset was {@code endOffset} at {@code measuredNanos}. It is sent during a backlog. */
     default void onEndOffset(long endOffset, long measuredNanos) {}
 
+    /** The origin has been unable to read the partition for 5 s. It repeats this event, and keeps trying. */
+    default void onOriginStalled() {}
+
     void onBlock(RecordBlock block);
 
     /** Retention deleted the offsets from {@code firstLostOffset} up to {@code nextPosition}, where the stream continues. */

@@ -65,28 +65,33 @@ final class FeedRouter {
     }
 
     @Nullable
-    FeedChannel findChannel(OriginPartition partition) {
-        SiteAssignment assignment = assignments.get(partition.site());
-        if (assignment == null || assignment.sourceOwners().isEmpty()) {
+    FeedChannel findChannel(InboundStream stream) {
+        SiteAssignment assignment = assignments.get(stream.getServerSite());
+        List<WorkerInfo> owners = assignment == null ? List.of() : stream.getServers(assignment);
+        if (owners.isEmpty()) {
             return null;
         }
-        List<WorkerInfo> owners = assignment.sourceOwners();
+        OriginPartition partition = stream.getPartition();
         OriginWorker owner = new OriginWorker(
-                partition.site(),
+                stream.getServerSite(),
                 owners.get(SiteAssignment.getShard(partition.topic(), partition.partition(), owners.size())));
         usedOwners.add(owner);
-        return openChannel(substitutes.getOrDefault(owner, owner));
+        return openChannel(stream.isServedByOrigin() ? substitutes.getOrDefault(owner, owner) : owner);
     }
 
     private void routeStreams() {
         usedOwners.clear();
-        streams.forEach(stream -> stream.moveToChannel(findChannel(stream.getPartition())));
+        streams.forEach(stream -> stream.moveToChannel(findChannel(stream)));
         Set<OriginWorker> requiredWorkers = new LinkedHashSet<>(usedOwners);
         usedOwners.forEach(owner -> requiredWorkers.add(substitutes.getOrDefault(owner, owner)));
         findUnreachableOwners().forEach(owner -> requiredWorkers.add(getSuccessor(owner)));
         assignments.forEach((site, assignment) -> {
-            if (!site.equals(localSite) && assignment.workers().size() <= MAX_PRECONNECTED_WORKERS) {
-                assignment.workers().forEach(worker -> requiredWorkers.add(new OriginWorker(site, worker)));
+            if (!site.equals(localSite)) {
+                // The connection to a wide site's leader shows whether that site is reachable.
+                List<WorkerInfo> workers = assignment.workers().size() <= MAX_PRECONNECTED_WORKERS
+                        ? assignment.workers()
+                        : List.of(assignment.leader());
+                workers.forEach(worker -> requiredWorkers.add(new OriginWorker(site, worker)));
             }
         });
         requiredWorkers.forEach(this::openChannel);

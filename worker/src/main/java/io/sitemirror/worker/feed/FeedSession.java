@@ -35,6 +35,7 @@ final class FeedSession implements PayloadReader.Handler {
     private long lastStreamId;
     private long lastSubscribedStreamId;
     private boolean requestScheduled;
+    private boolean lacksCopySupport;
     private boolean closed;
 
     FeedSession(
@@ -52,6 +53,11 @@ final class FeedSession implements PayloadReader.Handler {
     /** Returns the caught-up time of the current streams. */
     long getCaughtUpNanos() {
         return caughtUpNanos;
+    }
+
+    /** Returns whether a heartbeat has shown that the server ignores subscriptions to copies. */
+    boolean lacksCopySupport() {
+        return lacksCopySupport;
     }
 
     void addStream(InboundStream stream) {
@@ -126,6 +132,20 @@ final class FeedSession implements PayloadReader.Handler {
             }
         });
         caughtUpNanos = toSchedulerNanos(heartbeat.getCaughtUpMicros());
+        for (long streamId : heartbeat.getStalledStreamIdsList()) {
+            InboundStream stream = streamsById.get(streamId);
+            if (stream != null) {
+                stream.reportStall();
+            }
+        }
+        if (!heartbeat.getServesCopies() && !lacksCopySupport) {
+            lacksCopySupport = true;
+            for (InboundStream stream : streamsById.values()) {
+                if (stream instanceof InboundCopyStream copyStream) {
+                    copyStream.endStream(CopyListener.End.UNSUPPORTED);
+                }
+            }
+        }
         onHeartbeat.accept(heartbeat);
     }
 

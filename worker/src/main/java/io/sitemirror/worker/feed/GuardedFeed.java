@@ -59,6 +59,11 @@ public record GuardedFeed(OriginFeed feed, FaultBoundary boundary) implements Or
         }
 
         @Override
+        public void onOriginStalled() {
+            deliverEvent(listener::onOriginStalled);
+        }
+
+        @Override
         public void onBlock(RecordBlock block) {
             deliverEvent(() -> listener.onBlock(block));
         }

@@ -3,11 +3,14 @@ package io.sitemirror.worker.feed;
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.config.StartPosition;
+import io.sitemirror.worker.coordination.SiteAssignment;
+import io.sitemirror.worker.coordination.WorkerInfo;
 import io.sitemirror.worker.kafka.TopicIds;
 import io.sitemirror.worker.proto.FeedEvent;
 import io.sitemirror.worker.proto.FeedPosition;
 import io.sitemirror.worker.proto.FeedRequest;
 import java.net.ProtocolException;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.apache.kafka.common.Uuid;
@@ -19,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: the listener has received exactly the stream up to {@code position}. A block or event that does not
  * continue there closes the connection instead of reaching the listener.
  */
-final class InboundStream implements FeedSubscription {
+sealed class InboundStream implements FeedSubscription permits InboundCopyStream {
     private final OriginPartition partition;
     private final Uuid topicId;
     private final StartPosition start;
@@ -95,6 +98,19 @@ final class InboundStream implements FeedSubscription {
         return partition;
     }
 
+    String getServerSite() {
+        return partition.site();
+    }
+
+    /** Returns the worker that serves each shard in {@code assignment}, which is that of {@link #getServerSite}. */
+    List<WorkerInfo> getServers(SiteAssignment assignment) {
+        return assignment.sourceOwners();
+    }
+
+    boolean isServedByOrigin() {
+        return true;
+    }
+
     Uuid getTopicId() {
         return topicId;
     }
@@ -168,6 +184,10 @@ final class InboundStream implements FeedSubscription {
 
     void reportEndOffset(long endOffset, long measuredNanos) {
         listener.onEndOffset(endOffset, measuredNanos);
+    }
+
+    void reportStall() {
+        listener.onOriginStalled();
     }
 
     void handleBlock(PayloadReader.Block block) throws ProtocolException {

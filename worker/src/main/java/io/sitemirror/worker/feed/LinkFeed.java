@@ -2,6 +2,7 @@ package io.sitemirror.worker.feed;
 
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.config.StartPosition;
 import io.sitemirror.worker.coordination.SiteAssignment;
 import io.sitemirror.worker.link.Transport;
@@ -10,9 +11,12 @@ import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.runtime.Scheduler;
 import io.sitemirror.worker.status.ProblemRegistry;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.apache.kafka.common.Uuid;
 
 /** Routes each subscription to the origin worker that serves its shard, and moves it when that worker changes. */
@@ -24,6 +28,7 @@ public final class LinkFeed implements OriginFeed, AutoCloseable {
     private final Scheduler scheduler;
     private final FeedRouter router;
     private final CreditPool creditPool;
+    private final SiteConnections siteConnections;
     private Cancellable assignmentSubscription = () -> {};
 
     private LinkFeed(String site, Scheduler scheduler, Transport transport, ProblemRegistry problems) {
@@ -31,11 +36,13 @@ public final class LinkFeed implements OriginFeed, AutoCloseable {
         this.scheduler = scheduler;
 
         creditPool = new CreditPool(scheduler);
+        siteConnections = new SiteConnections(scheduler);
         router = new FeedRouter(
                 site,
                 scheduler,
                 streams,
-                (origin, worker) -> new FeedChannel(origin, worker, scheduler, transport, creditPool, problems));
+                (origin, worker) ->
+                        new FeedChannel(origin, worker, scheduler, transport, creditPool, siteConnections, problems));
     }
 
     /** Creates the feed of a worker of {@code site}. Any thread may call this method. */
@@ -53,6 +60,11 @@ public final class LinkFeed implements OriginFeed, AutoCloseable {
     /** Asks the origins to slow down their backlogs while {@code positionsBehind} holds. */
     public void throttleBacklogWhile(BooleanSupplier positionsBehind) {
         creditPool.throttleBacklogWhile(positionsBehind);
+    }
+
+    /** Returns the access to the copies at other sites, which shares this feed's connections and credit. */
+    public PeerFeed createPeerFeed(Supplier<MirrorConfig> config, Predicate<String> isPeerEnabled) {
+        return new LinkPeerFeed(config, isPeerEnabled);
     }
 
     @Override
@@ -81,8 +93,55 @@ public final class LinkFeed implements OriginFeed, AutoCloseable {
         }
         InboundStream stream = new InboundStream(
                 partition, topicId, start, listener, scheduler.getNanoTime(), creditPool, streams::remove);
+        return routeStream(stream);
+    }
+
+    private InboundStream routeStream(InboundStream stream) {
         streams.add(stream);
-        stream.moveToChannel(router.findChannel(partition));
+        stream.moveToChannel(router.findChannel(stream));
         return stream;
+    }
+
+    private final class LinkPeerFeed implements PeerFeed {
+        private final Supplier<MirrorConfig> config;
+
+        private final Predicate<String> isPeerEnabled;
+
+        LinkPeerFeed(Supplier<MirrorConfig> config, Predicate<String> isPeerEnabled) {
+            this.isPeerEnabled = isPeerEnabled;
+            this.config = config;
+        }
+
+        @Override
+        public List<String> getPeers(OriginPartition partition) {
+            MirrorConfig current = config.get();
+            return current.getOtherSites(site).stream()
+                    .filter(isPeerEnabled)
+                    .filter(peer -> !peer.equals(partition.site())
+                            && current.hasFlow(partition.site(), peer, partition.topic()))
+                    .toList();
+        }
+
+        @Override
+        public boolean isConnected(String otherSite) {
+            return siteConnections.isConnected(otherSite);
+        }
+
+        @Override
+        public boolean isUnreachable(String examinedSite, String otherSite) {
+            return siteConnections.isUnreachable(examinedSite, otherSite);
+        }
+
+        @Override
+        public void setConnectionListener(Runnable listener) {
+            siteConnections.setListener(listener);
+        }
+
+        @Override
+        public FeedSubscription subscribe(
+                String peer, OriginPartition partition, CopyRequest request, CopyListener listener) {
+            return routeStream(
+                    new InboundCopyStream(peer, partition, request, listener, scheduler, creditPool, streams::remove));
+        }
     }
 }

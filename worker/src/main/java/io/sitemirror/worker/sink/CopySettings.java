@@ -7,20 +7,23 @@ import io.sitemirror.worker.topic.RemoteTopic;
 /**
  * What the catalog and the configuration say about one copy.
  *
+ * @param configured whether the configuration copies the topic to this site, even if its origin has deleted it
  * @param retentionMs the origin topic's retention time, or {@link Long#MAX_VALUE} if it is unlimited
  * @param retentionBytes its size limit, or {@link Long#MAX_VALUE} if it is unlimited
  * @param tombstoneRetentionMs its {@code delete.retention.ms}, or {@link Long#MAX_VALUE} if it is not compacted
  */
 record CopySettings(
         RemoteTopic topic,
+        boolean configured,
         boolean paused,
         StartPosition start,
         long retentionMs,
         long retentionBytes,
         long tombstoneRetentionMs) {
-    static CopySettings create(RemoteTopic topic, boolean paused, StartPosition start) {
+    static CopySettings create(RemoteTopic topic, boolean configured, boolean paused, StartPosition start) {
         return new CopySettings(
                 topic,
+                configured,
                 paused || topic.aclsMissing(),
                 start,
                 topic.origin().getRetentionMs(),
@@ -31,6 +34,11 @@ record CopySettings(
     /** Returns whether records of {@code partition} should be requested from the origin. */
     boolean isEnabled(int partition) {
         return topic.exported() && !paused && partition < topic.origin().partitionCount();
+    }
+
+    /** Returns whether records may be requested from peers, which also hold deleted topics. */
+    boolean isEnabledForPeers() {
+        return configured && !paused;
     }
 
     /** A partition that is added to a mirrored topic has no history to skip. */

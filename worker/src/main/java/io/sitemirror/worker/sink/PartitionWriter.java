@@ -31,6 +31,7 @@ import io.sitemirror.worker.sink.fence.UnstoredRecords;
 import io.sitemirror.worker.sink.status.FlowCounters;
 import io.sitemirror.worker.sink.status.PartitionProblems;
 import io.sitemirror.worker.sink.status.PartitionProblems.DeletedTail;
+import io.sitemirror.worker.source.CopyStates;
 import io.sitemirror.worker.topic.AdoptedPrefix;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
@@ -89,6 +90,7 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
     private final PartitionAppender appender;
     private final PartitionProblems problems;
     private final RecordQueue queue;
+    private final UpstreamSelector upstreams;
     private final OriginRetention originRetention = new OriginRetention();
     private final Backoff backoff = new Backoff(INITIAL_BACKOFF, MAX_RESUBSCRIBE_BACKOFF);
     private CopySettings settings;
@@ -135,6 +137,14 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
                 problems,
                 new MissedTombstoneDetector(context.scheduler(), problems, this::getSettings),
                 progressNanos,
+                this::continueIfIdle);
+        upstreams = new UpstreamSelector(
+                context,
+                queue,
+                problems,
+                this::getSettings,
+                () -> getOpenCopy().recorder(),
+                task -> boundary.runTask(task),
                 this::continueIfIdle);
     }
 
@@ -190,7 +200,12 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
         if (probe != null && !canCountRecordsOf(previousOriginId)) {
             boundary.runTask(() -> probe.finishProbe(null));
         }
-        if (!isEnabled() || !queue.isSubscribedTo(settings.topic().origin().topicId())) {
+        if (!settings.isEnabledForPeers()
+                || !previousOriginId.equals(settings.topic().origin().topicId())) {
+            upstreams.reset();
+        }
+        boolean enabled = queue.isSubscribedToPeer() ? settings.isEnabledForPeers() : isEnabled();
+        if (!enabled || !queue.isSubscribedTo(settings.topic().origin().topicId())) {
             queue.unsubscribe();
         }
         boundary.runTask(this::continueIfIdle);
@@ -220,7 +235,9 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
         state = State.DETACHED;
         takeover = null;
         operation.cancel();
+        upstreams.reset();
         if (openCopy != null) {
+            context.copies().removeWriter(partition);
             openCopy.log().close();
             openCopy.recorder().close();
             openCopy = null;
@@ -251,6 +268,14 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
         }
     }
 
+    /** Returns from a peer to the origin without waiting for the next maintenance. */
+    void updateUpstream() {
+        boundary.runTask(() -> {
+            upstreams.returnToConnectedOrigin();
+            continueIfIdle();
+        });
+    }
+
     /** Does the periodic work, which an idle partition needs too. */
     void runMaintenance(long nowNanos) {
         boundary.runTask(() -> maintainCopy(nowNanos));
@@ -261,6 +286,8 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
         if (takeover != null && takeover.isObsolete()) {
             attachTo(requireNonNull(session));
         } else if (openCopy != null) {
+            upstreams.returnToConnectedOrigin();
+            context.copies().publishState(partition);
             openCopy.log().runMaintenance(nowNanos);
             if (backoffMs > 0 && state == State.IDLE && queue.getCaughtUpNanos() > failureNanos) {
                 // The origin no longer has the record that failed.
@@ -316,6 +343,12 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
         if (queue.seekTo(recorder.getResumePosition(), lastRecord)) {
             backoffMs = 0;
         }
+        context.copies()
+                .addWriter(
+                        partition,
+                        () -> new CopyStates.State(
+                                CopyRequests.getMap(recorder),
+                                queue.hasCaughtUp() ? queue.getCaughtUpNanos() : Long.MIN_VALUE));
         onIdle(fence.end().offset(), fence.end().leaderEpoch());
     }
 
@@ -344,6 +377,7 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
             problems.clearError();
         }
         continueCopying();
+        context.copies().publishState(partition);
     }
 
     @Override
@@ -527,7 +561,7 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
         if (current.log().needsVerification()) {
             state = State.BUSY;
             current.log().verifyLog();
-        } else if (queue.advanceToRecords(current.recorder())) {
+        } else if (queue.advanceToRecords(current.recorder(), upstreams::mayPassGap)) {
             if (current.recorder().isGapUnstored()) {
                 // The maintenance continues an idle partition.
                 state = State.IDLE;
@@ -537,6 +571,8 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
             state = State.SCHEDULED;
             appendScheduler.scheduleAppend(
                     boundary.guardTask(this::appendBatch), appender.getLeaderId(), queue.getSize());
+        } else if (upstreams.isHoldingGap() || (divergence != null && !upstreams.mayResolve(divergence))) {
+            state = State.IDLE;
         } else if (divergence != null) {
             searchCommonHistory(divergence);
         } else if (prefix != null) {
@@ -549,6 +585,9 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
                         settings.topic().origin().topicId(),
                         settings.getStart(partition.partition()),
                         settings.expectsAllOffsets(partition.partition()));
+            }
+            if (!appendScheduler.isCopyingDeferred()) {
+                upstreams.followPeersIfNeeded();
             }
         }
     }

@@ -3,6 +3,7 @@ package io.sitemirror.worker.sink;
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.config.StartPosition;
+import io.sitemirror.worker.feed.CopyRequest;
 import io.sitemirror.worker.feed.FeedListener;
 import io.sitemirror.worker.feed.FeedSubscription;
 import io.sitemirror.worker.feed.OriginFeed;
@@ -23,6 +24,7 @@ import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +39,20 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
             OriginPosition position,
             boolean recordsLost,
             @Nullable RecordFingerprint lastRecord) implements Entry {}
+
+    /**
+     * A point at which the origin may lack records that a peer holds.
+     *
+     * @param position where the copy ends, or null before its first start
+     * @param start where the origin continues after a loss or starts a topic, or null
+     * @param successor how the origin continues in a new leader epoch, or null
+     * @param divergence the origin's report, or null
+     */
+    record Gap(
+            @Nullable OriginPosition position,
+            @Nullable OriginPosition start,
+            CopyRequest.@Nullable Successor successor,
+            @Nullable Divergence divergence) {}
 
     private final ArrayDeque<Entry> entries = new ArrayDeque<>(2);
     private final OriginPartition origin;
@@ -60,6 +76,10 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
     /** Follows the entries. There is no subscription until it is resolved. */
     private @Nullable Divergence unresolvedDivergence;
 
+    /** Whether the subscription and the entries are a peer's. */
+    private boolean servedByPeer;
+
+    private boolean originStalled;
     private boolean allOffsetsExpected;
     private int headRecordIndex;
     private long size;
@@ -101,11 +121,6 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
     @Override
     public void onStart(OriginPosition start) {
         originEnd.restartAt(start.offset());
-        if (position != null && !position.topicId().equals(start.topicId())) {
-            problems.reportOriginRecreated(position, start);
-        } else if (allOffsetsExpected && start.offset() > 0) {
-            problems.reportOffsetsDeleted(0, start.offset());
-        }
         addEntry(new Discontinuity(start, false, null));
     }
 
@@ -119,7 +134,11 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
             positionTimestampMs = block.records().get(0).timestamp();
         }
         size += block.size();
-        originEnd.setKnownOffset(block.endOffset());
+        if (servedByPeer) {
+            originEnd.raiseKnownOffset(block.endOffset());
+        } else {
+            originEnd.setKnownOffset(block.endOffset());
+        }
         addEntry(new Records(block));
     }
 
@@ -129,8 +148,12 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
     }
 
     @Override
+    public void onOriginStalled() {
+        originStalled = true;
+    }
+
+    @Override
     public void onRecordsLost(long firstLostOffset, OriginPosition nextPosition) {
-        problems.reportOffsetsDeleted(firstLostOffset, nextPosition.offset());
         addEntry(new Discontinuity(nextPosition, true, null));
     }
 
@@ -212,6 +235,7 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
             return;
         }
         subscribedTopicId = topicId;
+        servedByPeer = false;
         allOffsetsExpected = expectsAllOffsets || position != null;
         receivedPosition = position;
         unresolvedDivergence = null;
@@ -219,6 +243,40 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
                 ? feed.resume(origin, position, this)
                 : feed.start(origin, topicId, position == null ? start : StartPosition.EARLIEST, this);
         clock.onSubscribed(subscription);
+    }
+
+    /**
+     * Drops the origin's entries, and continues with a peer's stream that starts at {@code start}.
+     *
+     * @param topicId the origin's current topic ID, which differs from that of {@code start} while a former topic is finished
+     */
+    void continueFromPeer(FeedSubscription peerSubscription, Uuid topicId, OriginPosition start) {
+        clear();
+        subscription = peerSubscription;
+        subscribedTopicId = topicId;
+        servedByPeer = true;
+        receivedPosition = position;
+        clock.onSubscribed(peerSubscription);
+        if (!start.equals(position)) {
+            onStart(start);
+        }
+    }
+
+    boolean isSubscribedToPeer() {
+        return subscription != null && servedByPeer;
+    }
+
+    /** Returns whether the origin has reported a stall since the last call. */
+    boolean takeOriginStall() {
+        boolean stalled = originStalled;
+        originStalled = false;
+        return stalled;
+    }
+
+    /** Returns the position up to which the copy is complete. */
+    @Nullable
+    OriginPosition getCopiedPosition() {
+        return position;
     }
 
     boolean isSubscribedTo(Uuid topicId) {
@@ -267,9 +325,16 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
         return true;
     }
 
-    /** Records and removes the leading entries that have no records left, and returns whether records follow. */
-    boolean advanceToRecords(PartitionRecorder recorder) {
+    /**
+     * Records and removes the leading entries that have no records left, and returns whether records follow. It stops at
+     * a gap that {@code mayPass} refuses.
+     */
+    boolean advanceToRecords(PartitionRecorder recorder, Predicate<Gap> mayPass) {
         for (Entry entry = entries.peek(); entry != null; entry = entries.peek()) {
+            Gap gap = servedByPeer ? null : findGapBefore(entry);
+            if (gap != null && !mayPass.test(gap)) {
+                return false;
+            }
             if (entry instanceof Records records) {
                 if (headRecordIndex < records.block().records().size()) {
                     return true;
@@ -279,12 +344,17 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
             } else if (entry instanceof Discontinuity discontinuity) {
                 OriginPosition start = discontinuity.position();
                 if (position != null && !position.topicId().equals(start.topicId())) {
+                    problems.reportOriginRecreated(position, start);
                     if (resumeFormerTopic(start.topicId(), recorder)) {
                         return false;
                     }
                     if (start.offset() > 0) {
                         problems.reportOffsetsDeleted(0, start.offset());
                     }
+                } else if (position != null && discontinuity.recordsLost()) {
+                    problems.reportOffsetsDeleted(position.offset(), start.offset());
+                } else if (position == null && allOffsetsExpected && start.offset() > 0) {
+                    problems.reportOffsetsDeleted(0, start.offset());
                 }
                 position = start;
                 lastCopiedRecord = discontinuity.lastRecord();
@@ -403,6 +473,29 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
     @Override
     public long getCopiedOffset() {
         return position == null ? -1 : position.offset();
+    }
+
+    /** A lost tail that starts after the copy's end shows only as the start of a leader epoch. */
+    private @Nullable Gap findGapBefore(Entry head) {
+        if (head instanceof Discontinuity discontinuity) {
+            OriginPosition start = discontinuity.position();
+            boolean isDivergence = !discontinuity.recordsLost()
+                    && position != null
+                    && position.topicId().equals(start.topicId());
+            return isDivergence ? null : new Gap(position, start, null, null);
+        }
+        RecordBlock block = ((Records) head).block();
+        boolean hasRecord = headRecordIndex < block.records().size();
+        int leaderEpoch = hasRecord
+                ? block.records().getLeaderEpoch(headRecordIndex)
+                : block.nextPosition().leaderEpoch();
+        if (position == null || leaderEpoch == position.leaderEpoch()) {
+            return null;
+        }
+        RecordFingerprint record = hasRecord
+                ? RecordFingerprint.of(position.topicId(), block.records().get(headRecordIndex))
+                : null;
+        return new Gap(position, null, new CopyRequest.Successor(leaderEpoch, record), null);
     }
 
     /**

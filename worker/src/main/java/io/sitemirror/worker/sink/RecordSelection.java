@@ -45,6 +45,7 @@ final class RecordSelection implements PendingRecords {
     private String codec = NO_CODEC;
     private int size = ProduceBatch.HEADER_SIZE;
     private int recordCount;
+    private int leaderEpoch;
     private boolean hasKeylessRecord;
     private boolean followsNegativeTimestamp;
     private boolean full;
@@ -71,6 +72,10 @@ final class RecordSelection implements PendingRecords {
                     + ORIGIN_HEADER_SIZE;
             boolean negative = records.getTimestamp(index) < -1;
             if (recordCount > 0) {
+                if (records.getLeaderEpoch(index) != leaderEpoch) {
+                    // The peers are asked for a lost tail before the copy passes the end of an origin leader epoch.
+                    break;
+                }
                 // Kafka's log cleaner fails if it has to rebuild a batch with a negative timestamp.
                 boolean timestampBoundary = negative || followsNegativeTimestamp;
                 boolean codecBoundary = !blockCodec.equals(block.codec());
@@ -82,6 +87,7 @@ final class RecordSelection implements PendingRecords {
                 }
                 boundaryCount += timestampBoundary || codecBoundary ? 1 : 0;
             }
+            leaderEpoch = records.getLeaderEpoch(index);
             followsNegativeTimestamp = negative;
             blockCodec = block.codec();
             codec = codec.equals(NO_CODEC) ? blockCodec : codec;

@@ -15,6 +15,7 @@ import io.sitemirror.worker.link.Transport;
 import io.sitemirror.worker.offsetsync.SyncRecorder;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.runtime.Scheduler;
+import io.sitemirror.worker.source.CopyStates;
 import io.sitemirror.worker.status.FlowStatus;
 import io.sitemirror.worker.status.ProblemRegistry;
 import io.sitemirror.worker.topic.CopyRequirements;
@@ -33,11 +34,13 @@ public final class Sink implements AutoCloseable {
     private static final Duration FETCH_INTERVAL = Duration.ofMillis(10);
 
     private final KafkaEventLoop eventLoop;
+    private final CopyStates copies;
     private volatile @Nullable SinkTask task;
     private @Nullable LinkFeed feed;
 
     private Sink(KafkaEventLoop eventLoop) {
         this.eventLoop = eventLoop;
+        copies = new CopyStates(eventLoop);
     }
 
     /** Starts the sink without blocking. {@code createRecorder} runs on the sink's thread. */
@@ -62,6 +65,8 @@ public final class Sink implements AutoCloseable {
                     new BrokerTransactionClient(eventLoop),
                     reader,
                     feed,
+                    feed.createPeerFeed(config::get, peer -> false),
+                    sink.copies,
                     createRecorder.apply(eventLoop, reader),
                     requirements,
                     membership,
@@ -76,6 +81,11 @@ public final class Sink implements AutoCloseable {
     public List<FlowStatus> getStatus() {
         SinkTask startedTask = task;
         return startedTask == null ? List.of() : startedTask.getStatus();
+    }
+
+    /** Returns the states of the copies that this worker writes, from which it serves them to other sites. */
+    public CopyStates getCopyStates() {
+        return copies;
     }
 
     /** Lets a starting worker import positions before a backlog competes for its CPUs and the brokers. */

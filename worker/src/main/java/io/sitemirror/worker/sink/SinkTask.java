@@ -17,6 +17,7 @@ import io.sitemirror.worker.topic.CopyHistory;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
+import io.sitemirror.worker.topic.TopicNames;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -75,6 +76,7 @@ final class SinkTask {
         Scheduler scheduler = context.scheduler();
         fenceContext = context.createFenceContext();
         appendScheduler = new AppendScheduler(scheduler);
+        context.peers().setConnectionListener(this::updateUpstreams);
         subscriptions = List.of(
                 config.subscribe(scheduler, unused -> reconcileShards()),
                 catalog.subscribe(scheduler, unused -> reconcileShards()),
@@ -164,7 +166,10 @@ final class SinkTask {
         }
         TopicRule rule = config.get().topics().getRule(origin.name());
         CopySettings settings = CopySettings.create(
-                addObservedHistory(topic), rule.paused() || heldCopies.contains(topic), rule.start());
+                addObservedHistory(topic),
+                TopicNames.isCopiedTo(config.get(), site, origin),
+                rule.paused() || heldCopies.contains(topic),
+                rule.start());
         for (int index = 0; index < topic.partitionCount(); index++) {
             SinkShardId shard =
                     new SinkShardId(origin.site(), SiteAssignment.getShard(origin.name(), index, shardCount));
@@ -187,6 +192,10 @@ final class SinkTask {
 
     private FlowCounters getCounters(String origin) {
         return countersByOrigin.computeIfAbsent(origin, unused -> new FlowCounters());
+    }
+
+    private void updateUpstreams() {
+        shards.values().forEach(shard -> shard.getPartitions().forEach(PartitionWriter::updateUpstream));
     }
 
     private void runMaintenance() {

@@ -1,5 +1,8 @@
 package io.sitemirror.worker.source;
 
+import static java.util.Objects.requireNonNull;
+
+import io.sitemirror.worker.feed.CopyRequest;
 import io.sitemirror.worker.feed.FeedProtocol;
 import io.sitemirror.worker.feed.OtherLastRecord;
 import io.sitemirror.worker.feed.PayloadWriter;
@@ -17,16 +20,18 @@ import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.runtime.FaultBoundary;
 import io.sitemirror.worker.runtime.PartitionFaultException;
 import io.sitemirror.worker.topic.OriginTopic;
+import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
 import java.time.Duration;
 import java.util.function.Consumer;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicIdPartition;
+import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One subscription at the origin: a {@code READ_COMMITTED} cursor, its buffer and its credit.
+ * One subscription at its server: a {@code READ_COMMITTED} cursor or a {@link CopyReader}, its buffer and its credit.
  *
  * <p>A stream may fetch while its unreleased and buffered bytes are below twice the connection's available credit. One
  * stream can thus use two thirds of the window, and a blocked one leaves the rest to the others. Whatever was fetched is
@@ -35,12 +40,14 @@ import org.jspecify.annotations.Nullable;
  * <p>A full window would reduce a hot partition to one fetch per round trip. A lagging stream may therefore also hold as
  * much as the target has released of its backlog, up to a quarter of the window.
  */
-final class OutboundStream implements ValidatingCursor.Listener {
+final class OutboundStream implements ValidatingCursor.Listener, CopyReader.Listener {
     /** Above the credit that a target may leave unreported. */
     private static final long MIN_STREAM_WINDOW_BYTES = 2L * FeedProtocol.STREAM_CREDIT_STEP;
 
     private static final long MAX_BUFFERED_BYTES = 2 << 20;
     private static final Duration INVALID_BATCH_BACKOFF = Duration.ofSeconds(10);
+
+    private static final long STALL_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
 
     private enum State {
         /** The catalog does not export the partition with the requested topic ID. */
@@ -51,7 +58,9 @@ final class OutboundStream implements ValidatingCursor.Listener {
         DEFERRED,
         WAITING_FOR_CREDIT,
         WAITING_FOR_ADMISSION,
-        FETCHING
+        FETCHING,
+        /** A subscription to a copy has had its last event. */
+        ENDED
     }
 
     final FairQueue.Entry<OutboundStream> admissionEntry = new FairQueue.Entry<>(this);
@@ -67,7 +76,14 @@ final class OutboundStream implements ValidatingCursor.Listener {
     private final BacklogEstimator.StreamBacklog backlog;
     private final DeliveredOffset deliveredOffset;
     private final WriteMeter writeMeter;
+    private final @Nullable CopyRequest copyRequest;
     private State state = State.NOT_EXPORTED;
+    private @Nullable CopyReader copyReader;
+    private Uuid copyTopicId = Uuid.ZERO_UUID;
+
+    /** When the stream last started to wait for its broker, or got an answer, or reported a stall. */
+    private long activityNanos;
+
     private @Nullable Long unresolvedTimestampMs;
     private @Nullable RecordFingerprint unvalidatedRecord;
     private @Nullable LogCursor cursor;
@@ -101,6 +117,8 @@ final class OutboundStream implements ValidatingCursor.Listener {
         unvalidatedRecord = subscribe.hasLastRecord()
                 ? RecordFingerprint.fromProto(partition.topicId(), subscribe.getLastRecord())
                 : null;
+        copyRequest = subscribe.hasCopy() ? CopyRequest.fromProto(subscribe) : null;
+        activityNanos = context.scheduler().getNanoTime();
         FeedPosition start = subscribe.getPosition();
         buffer = new StreamBuffer(id, new LogPosition(start.getLeaderEpoch(), start.getOffset()), this::onInvalidBatch);
         deliveredOffset = new DeliveredOffset(start.getOffset());
@@ -142,7 +160,7 @@ final class OutboundStream implements ValidatingCursor.Listener {
     }
 
     void measureWrites() {
-        if (lagging && cursor != null) {
+        if (lagging && cursor != null && !isCopy()) {
             writeMeter.lookUpEndOffset();
         }
     }
@@ -176,6 +194,48 @@ final class OutboundStream implements ValidatingCursor.Listener {
         }
     }
 
+    boolean isCopy() {
+        return copyRequest != null;
+    }
+
+    /** Starts to serve {@code copy}, or ends the stream if the local topic has been replaced. */
+    void applyCopy(RemoteTopic copy) {
+        CopyRequest request = requireNonNull(copyRequest);
+        if (state != State.NOT_EXPORTED) {
+            if (!copy.topicId().equals(copyTopicId)) {
+                onCopyEnd(false);
+            }
+        } else if (partition.partition() >= copy.partitionCount()
+                // An adopted prefix has no origin headers, so only a copied record shows where the target is.
+                || (request.lastRecord() == null && copy.adoptedPrefixes().containsKey(partition.partition()))) {
+            onCopyEnd(false);
+        } else {
+            state = State.OPENING;
+            copyTopicId = copy.topicId();
+            FaultBoundary boundary = new FaultBoundary(context.scheduler(), this::onInvalidBatch);
+            copyReader = new CopyReader(
+                    boundary,
+                    new GuardedLogReader(context.reader(), boundary),
+                    context.copies(),
+                    new TopicIdPartition(copyTopicId, partition.topicPartition()),
+                    request,
+                    this);
+            pendingOpen = copyReader;
+        }
+    }
+
+    /** Returns true once per timeout while the stream waits for the origin's broker or catalog. */
+    boolean takeStallReport(long nowNanos) {
+        if (isCopy()
+                || !(state == State.NOT_EXPORTED || state == State.OPENING || state == State.FETCHING)
+                || nowNanos - STALL_TIMEOUT_NANOS
+                        < Math.max(activityNanos, cursor == null ? Long.MIN_VALUE : cursor.getCaughtUpNanos())) {
+            return false;
+        }
+        activityNanos = nowNanos;
+        return true;
+    }
+
     void releaseCredit(long credit) {
         unreleasedCredit -= credit;
         releasedBacklogCredit = lagging ? Math.min(releasedBacklogCredit + credit, sender.getWindowBytes() / 4) : 0;
@@ -204,6 +264,7 @@ final class OutboundStream implements ValidatingCursor.Listener {
     void resumeFetching() {
         if (cursor != null) {
             state = State.FETCHING;
+            activityNanos = context.scheduler().getNanoTime();
             level.setLagging(this, false);
             cursor.resume();
         }
@@ -236,6 +297,7 @@ final class OutboundStream implements ValidatingCursor.Listener {
         unvalidatedRecord = null;
         health.clearError();
         health.onChunk(chunk, context.scheduler());
+        activityNanos = context.scheduler().getNanoTime();
         long offsetCount =
                 chunk.nextPosition().offset() - buffer.getEndPosition().offset();
         long size = 0;
@@ -261,6 +323,28 @@ final class OutboundStream implements ValidatingCursor.Listener {
             cursor.pause();
             admission.removeStream(this);
             level.deferStream(this);
+        }
+    }
+
+    @Override
+    public void onCopyFound() {
+        sendEvent(
+                FeedEvent.newBuilder().setCopyFound(FeedEvent.CopyFound.getDefaultInstance()), buffer.getEndPosition());
+        backlog.onOpen();
+        lagging = true;
+        cursor = copyReader;
+        pauseFetching();
+    }
+
+    @Override
+    public void onCopyEnd(boolean hasUnservedRecords) {
+        if (state != State.ENDED) {
+            stopReading();
+            state = State.ENDED;
+            sendEvent(
+                    FeedEvent.newBuilder()
+                            .setCopyEnd(FeedEvent.CopyEnd.newBuilder().setHasUnservedRecords(hasUnservedRecords)),
+                    buffer.getEndPosition());
         }
     }
 
@@ -347,6 +431,11 @@ final class OutboundStream implements ValidatingCursor.Listener {
 
     private void onInvalidBatch(RuntimeException failure) {
         stopReading();
+        if (isCopy()) {
+            context.scheduler().logPartitionFault(partition.topicPartition(), failure);
+            onCopyEnd(true);
+            return;
+        }
         health.reportError(
                 failure instanceof KafkaException error
                         ? error

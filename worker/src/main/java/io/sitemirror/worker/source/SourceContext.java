@@ -21,6 +21,7 @@ public record SourceContext(
         Scheduler scheduler,
         Executor compressionExecutor,
         LogReader reader,
+        CopyStates copies,
         ObservableValue<MirrorConfig> config,
         ObservableValue<TopicCatalog> catalog,
         ProblemRegistry problems,

@@ -12,6 +12,7 @@ import io.sitemirror.worker.status.ProblemRegistry;
 import io.sitemirror.worker.status.UnsentStatus;
 import io.sitemirror.worker.topic.TopicCatalog;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
@@ -31,7 +32,7 @@ public final class SourceService implements AutoCloseable {
     private final ExecutorService compressionExecutor;
     private final SourceServer server;
     private final Cancellable catalogSubscription;
-    private Set<String> exportedTopics = Set.of();
+    private Set<String> servedTopics = Set.of();
 
     private SourceService(
             KafkaEventLoop eventLoop,
@@ -50,6 +51,7 @@ public final class SourceService implements AutoCloseable {
             KafkaClients clients,
             Transport transport,
             ObservableValue<TopicCatalog> catalog,
+            CopyStates copies,
             ProblemRegistry problems,
             BooleanSupplier positionsBehind) {
         KafkaEventLoop eventLoop = clients.startEventLoop("source");
@@ -69,6 +71,7 @@ public final class SourceService implements AutoCloseable {
                 eventLoop,
                 compressionExecutor,
                 new BrokerLogReader(eventLoop, FETCH_INTERVAL),
+                copies,
                 config,
                 catalog,
                 problems,
@@ -91,11 +94,13 @@ public final class SourceService implements AutoCloseable {
     }
 
     private void removeObsoleteMetadata(TopicCatalog catalog) {
-        for (String topic : exportedTopics) {
-            if (!catalog.exportedTopics().containsKey(topic)) {
+        Set<String> topics = new HashSet<>(catalog.exportedTopics().keySet());
+        topics.addAll(catalog.remoteTopics().keySet());
+        for (String topic : servedTopics) {
+            if (!topics.contains(topic)) {
                 eventLoop.getBrokerClient().getMetadata().removeTopic(topic);
             }
         }
-        exportedTopics = catalog.exportedTopics().keySet();
+        servedTopics = topics;
     }
 }

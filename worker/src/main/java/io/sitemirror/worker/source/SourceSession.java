@@ -5,7 +5,9 @@ import io.sitemirror.worker.link.Connection;
 import io.sitemirror.worker.proto.FeedEvent;
 import io.sitemirror.worker.proto.FeedRequest;
 import io.sitemirror.worker.runtime.Cancellable;
+import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
+import io.sitemirror.worker.topic.TopicNames;
 import java.net.ProtocolException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -113,11 +115,33 @@ final class SourceSession {
     }
 
     private void refreshStream(OutboundStream stream, Map<String, Integer> priorityCache) {
-        stream.setPriority(priorityCache.computeIfAbsent(
-                stream.getTopic(),
-                topic -> context.config().get().topics().getRule(topic).priority()));
+        if (stream.isCopy()) {
+            refreshCopyStream(stream, priorityCache);
+            return;
+        }
+        stream.setPriority(getPriority(stream.getTopic(), priorityCache));
         boolean hasFlow = context.config().get().hasFlow(context.site(), targetSite, stream.getTopic());
         stream.applyCatalog(hasFlow ? context.catalog().get() : TopicCatalog.NOT_LOADED);
+    }
+
+    /** A copy is served only along a flow from its origin, and never to that origin. */
+    private void refreshCopyStream(OutboundStream stream, Map<String, Integer> priorityCache) {
+        TopicCatalog catalog = context.catalog().get();
+        RemoteTopic copy = catalog.remoteTopics().get(stream.getTopic());
+        if (copy != null
+                && !copy.origin().site().equals(targetSite)
+                && TopicNames.isCopiedTo(context.config().get(), targetSite, copy.origin())) {
+            stream.setPriority(getPriority(copy.origin().name(), priorityCache));
+            stream.applyCopy(copy);
+        } else if (catalog.loaded()) {
+            stream.onCopyEnd(false);
+        }
+    }
+
+    private int getPriority(String originTopic, Map<String, Integer> priorityCache) {
+        return priorityCache.computeIfAbsent(
+                originTopic,
+                topic -> context.config().get().topics().getRule(topic).priority());
     }
 
     private void validateSubscription(FeedRequest.Subscribe subscribe) throws ProtocolException {
@@ -127,7 +151,9 @@ final class SourceSession {
         boolean validStart = subscribe.hasPosition()
                 ? subscribe.getPosition().getOffset() >= 0
                         && subscribe.getPosition().getLeaderEpoch() >= LogReader.UNKNOWN_EPOCH
-                : subscribe.hasTimestampMs() && subscribe.getTimestampMs() >= LogReader.EARLIEST_TIMESTAMP;
+                : !subscribe.hasCopy()
+                        && subscribe.hasTimestampMs()
+                        && subscribe.getTimestampMs() >= LogReader.EARLIEST_TIMESTAMP;
         long lastOffset = subscribe.getLastRecord().getOffset();
         if (!validStart
                 || (subscribe.hasLastRecord()
@@ -161,11 +187,15 @@ final class SourceSession {
             } else if (advanced) {
                 heartbeat.putCaughtUpMicrosByStreamId(stream.getId(), toTargetMicros(caughtUpNanos));
             }
+            if (stream.takeStallReport(nowNanos)) {
+                heartbeat.addStalledStreamIds(stream.getId());
+            }
             unreadableCount += health.isUnreadable() ? 1 : 0;
             openTransactionCount += health.checkOpenTransaction(caughtUpNanos) ? 1 : 0;
         }
         heartbeat
                 .setCaughtUpMicros(toTargetMicros(oldestCurrentNanos))
+                .setServesCopies(true)
                 .setUnreadableStreamCount(unreadableCount)
                 .setOpenTransactionStreamCount(openTransactionCount);
         return FeedEvent.newBuilder().setHeartbeat(heartbeat).build();

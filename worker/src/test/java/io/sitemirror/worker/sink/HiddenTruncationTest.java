@@ -191,6 +191,8 @@ class HiddenTruncationTest {
                     context.transactions(),
                     context.reader(),
                     context.feed(),
+                    context.peers(),
+                    context.copies(),
                     syncs.recorder,
                     context.requirements(),
                     context.membership(),

@@ -40,7 +40,10 @@ class RecordQueueTest {
                     fixture.simulation,
                     problems,
                     () -> CopySettings.create(
-                            fixture.catalog.get().remoteTopics().get(SinkFixture.COPY), false, StartPosition.EARLIEST)),
+                            fixture.catalog.get().remoteTopics().get(SinkFixture.COPY),
+                            true,
+                            false,
+                            StartPosition.EARLIEST)),
             0,
             () -> {});
     private final List<String> events = new ArrayList<>();
@@ -63,7 +66,7 @@ class RecordQueueTest {
         queue.resolveDivergence(queue.getUnresolvedDivergence().reported(), null, 10, 12);
         queue.onBlock(createBlock(10, 11));
 
-        for (long copyOffset = 100; queue.advanceToRecords(recorder); ) {
+        for (long copyOffset = 100; queue.advanceToRecords(recorder, gap -> true); ) {
             int recordCount = queue.selectRecords(1_000, false).getRecordCount();
             queue.acknowledgeRecords(recordCount, copyOffset, recorder, new FlowCounters());
             copyOffset += recordCount;

@@ -6,6 +6,7 @@ import io.sitemirror.worker.feed.OriginFeed;
 import io.sitemirror.worker.offsetsync.SyncRecorder;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.runtime.Scheduler;
+import io.sitemirror.worker.source.CopyStates;
 import io.sitemirror.worker.status.ProblemRegistry;
 import io.sitemirror.worker.testing.IgnoredCopyRequirements;
 import io.sitemirror.worker.testing.SimulatedCluster;
@@ -32,6 +33,8 @@ public final class SimulatedSink {
                 cluster.createTransactionClient(process),
                 cluster.createLogReader(process),
                 feed,
+                new NoPeers(),
+                new CopyStates(process),
                 syncs,
                 new IgnoredCopyRequirements(),
                 membership,

@@ -62,6 +62,8 @@ class SinkFaultTest extends SinkScenario {
                 context.transactions(),
                 context.reader(),
                 context.feed(),
+                context.peers(),
+                context.copies(),
                 context.syncs(),
                 context.requirements(),
                 context.membership(),

@@ -11,6 +11,7 @@ import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.runtime.Scheduler;
+import io.sitemirror.worker.source.CopyStates;
 import io.sitemirror.worker.status.ProblemRegistry;
 import io.sitemirror.worker.testing.IgnoredCopyRequirements;
 import io.sitemirror.worker.testing.ManualScheduler;
@@ -90,6 +91,8 @@ final class SinkFixture {
                 cluster.createTransactionClient(process),
                 readerDecorator.apply(reader),
                 feedFactory.apply(process),
+                new NoPeers(),
+                new CopyStates(process),
                 syncs.createRecorder(reader),
                 new IgnoredCopyRequirements(),
                 membership,
@@ -124,6 +127,8 @@ final class SinkFixture {
                                 : null),
                 context.reader(),
                 context.feed(),
+                context.peers(),
+                context.copies(),
                 context.syncs(),
                 context.requirements(),
                 context.membership(),

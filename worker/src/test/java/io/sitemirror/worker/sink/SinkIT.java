@@ -18,6 +18,7 @@ import io.sitemirror.worker.kafka.produce.ProduceClient;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.sink.fence.SinkShardId;
 import io.sitemirror.worker.sink.status.PartitionProblems;
+import io.sitemirror.worker.source.CopyStates;
 import io.sitemirror.worker.status.Problem;
 import io.sitemirror.worker.status.ProblemRegistry;
 import io.sitemirror.worker.testing.EmbeddedKafka;
@@ -290,6 +291,8 @@ class SinkIT {
                                     new BrokerTransactionClient(eventLoop),
                                     reader,
                                     origin.createFeed(eventLoop),
+                                    new NoPeers(),
+                                    new CopyStates(eventLoop),
                                     syncs.createRecorder(reader),
                                     new IgnoredCopyRequirements(),
                                     membership,

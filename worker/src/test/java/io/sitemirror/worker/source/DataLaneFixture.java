@@ -153,6 +153,7 @@ public final class DataLaneFixture implements AutoCloseable {
                         process,
                         job -> process.schedule(COMPRESSION_TIME, job),
                         reader,
+                        new CopyStates(process),
                         config,
                         catalog,
                         problems,

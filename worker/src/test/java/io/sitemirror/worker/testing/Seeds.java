@@ -13,9 +13,14 @@ public final class Seeds {
 
     /** Runs {@code simulation} once per seed, in parallel. A failure names all failing seeds and describes the first. */
     public static void runAll(LongConsumer simulation) {
+        runAll(1_000, simulation);
+    }
+
+    /** Runs {@code defaultSeedCount} seeds unless the property selects another count. */
+    public static void runAll(int defaultSeedCount, LongConsumer simulation) {
         long firstSeed = Long.getLong("simulation.firstSeed", 0);
         NavigableMap<Long, Throwable> failures = new ConcurrentSkipListMap<>();
-        LongStream.range(firstSeed, firstSeed + Long.getLong("simulation.seedCount", 1_000))
+        LongStream.range(firstSeed, firstSeed + Long.getLong("simulation.seedCount", defaultSeedCount))
                 .parallel()
                 .filter(seed -> failures.size() < MAX_FAILURE_COUNT)
                 .forEach(seed -> {

@@ -274,6 +274,14 @@ public final class SimulatedLog {
         truncationEpoch = reusedEpoch;
     }
 
+    /** Like {@link #truncate}, but continues with the leader epoch after that of the last retained entry, as a restarted snapshot does. */
+    public void restoreEarlierEpoch(long offset) {
+        truncate(offset);
+        epochStarts.remove(getLeaderEpoch());
+        epochStarts.put(epochStarts.isEmpty() ? 1 : getLeaderEpoch() + 1, endOffset);
+        truncationEpoch = getLeaderEpoch();
+    }
+
     /** Removes the records that {@code isObsolete} selects, as compaction does. Their batches remain, possibly empty. */
     public void compact(Predicate<LogRecord> isObsolete) {
         entries.replaceAll(entry ->

@@ -257,6 +257,9 @@ public final class MapRecovery implements Cancellable {
             unknownOffset = Long.MAX_VALUE;
             builder.restoreGaps(storedMap, copyOffset, header);
             builder.replayRecord(copyOffset, header);
+            if (storedMap.segments().isEmpty()) {
+                builder.markIncomplete(copyOffset);
+            }
         }
 
         private void skipToTail(long mappedEndOffset, long tailOffsetCount) {

@@ -19,9 +19,15 @@ import org.jspecify.annotations.Nullable;
  * @param segments in copy order; empty until the stream has started
  * @param losses in copy order; an entry may span several losses
  * @param sinkProducerIds producer IDs of copied batches, least recently used first. An ID may be missing.
+ * @param completeFromOffset the origin offsets that a record at this or a later copy offset skips were empty, unless
+ *     {@code losses} has them. An earlier record may follow a loss that the map does not list.
  */
 public record OffsetMap(
-        List<Segment> segments, List<RetentionLoss> losses, List<Long> sinkProducerIds, SyncProgress progress)
+        List<Segment> segments,
+        List<RetentionLoss> losses,
+        List<Long> sinkProducerIds,
+        SyncProgress progress,
+        long completeFromOffset)
         implements MappedRecords {
     /** A takeover adds an ID only if it copies old timestamps, or if its transactional ID has expired. */
     public static final int MAX_PRODUCER_COUNT = 128;
@@ -35,7 +41,7 @@ public record OffsetMap(
             new SyncProgress(new SyncVersion(-1, -1, 0, 0), -1, 0, LogPosition.ofOffset(0), false, List.of(), null));
 
     public OffsetMap(List<Segment> segments, List<RetentionLoss> losses, SyncProgress progress) {
-        this(segments, losses, List.of(), progress);
+        this(segments, losses, List.of(), progress, 0);
     }
 
     public SyncVersion getVersion() {
@@ -141,7 +147,7 @@ public record OffsetMap(
 
     /** Returns an empty map with what this one knows about producers, which no truncation invalidates. */
     public OffsetMap withoutOffsets() {
-        return new OffsetMap(List.of(), List.of(), sinkProducerIds, EMPTY.progress);
+        return new OffsetMap(List.of(), List.of(), sinkProducerIds, EMPTY.progress, completeFromOffset);
     }
 
     /** Returns the end of the last range that has at most {@code maxLeaderEpoch} and ends after {@code minCopyOffset}. */
@@ -209,6 +215,19 @@ public record OffsetMap(
         return new ConvertedCommit(position, readEndOffset == copyOffset, getGapsBefore(readEndOffset));
     }
 
+    /**
+     * Returns whether the origin had no committed record from {@code start} up to {@code endOffset}, given that the
+     * copy has none between them. {@code copyOffset} is the offset that follows them in the copy.
+     */
+    public boolean provesEmptyRange(OriginPosition start, long endOffset, long copyOffset) {
+        return copyOffset >= completeFromOffset
+                && losses.stream()
+                        .map(RetentionLoss::gap)
+                        .noneMatch(gap -> gap.end().topicId().equals(start.topicId())
+                                && gap.start().offset() < endOffset
+                                && gap.end().offset() > start.offset());
+    }
+
     /** Returns the copy offset after the last record, or 0. */
     public long getRecordsEndOffset() {
         OffsetRange last = getLastRange();
@@ -262,7 +281,8 @@ public record OffsetMap(
         }
         ranges.addAll(update.ranges());
         RangeAccumulator.evictRanges(ranges, MAX_RANGE_COUNT);
-        return new OffsetMap(segments, losses, sinkProducerIds, withRanges(update, List.copyOf(ranges)));
+        return new OffsetMap(
+                segments, losses, sinkProducerIds, withRanges(update, List.copyOf(ranges)), completeFromOffset);
     }
 
     /** Returns the progress without the ranges that a reader which knows the copy up to {@code copyOffset} has. */
@@ -324,7 +344,8 @@ public record OffsetMap(
                         .filter(loss -> loss.copyOffset() < copyEndOffset)
                         .toList(),
                 sinkProducerIds,
-                new SyncProgress(version, progress.localLeaderEpoch(), copyEndOffset, originEnd, false, ranges, null));
+                new SyncProgress(version, progress.localLeaderEpoch(), copyEndOffset, originEnd, false, ranges, null),
+                completeFromOffset);
     }
 
     private static SyncProgress withRanges(SyncProgress progress, List<OffsetRange> ranges) {

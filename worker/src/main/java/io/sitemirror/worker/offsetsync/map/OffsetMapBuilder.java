@@ -16,6 +16,7 @@ public final class OffsetMapBuilder {
     private List<Segment> segments;
     private List<Long> sinkProducerIds;
     private long segmentCount;
+    private long completeFromOffset;
     private int localLeaderEpoch;
     private long copyEndOffset;
     private int originEndLeaderEpoch;
@@ -29,6 +30,7 @@ public final class OffsetMapBuilder {
         this.losses = map.losses();
         this.ranges = new RangeAccumulator(progress.ranges(), map.getRecordsEndOffset(), OffsetMap.MAX_RANGE_COUNT);
         this.segments = map.segments();
+        this.completeFromOffset = map.completeFromOffset();
         this.sinkProducerIds = map.sinkProducerIds();
         this.segmentCount = progress.version().segmentCount();
         this.localLeaderEpoch = localLeaderEpoch;
@@ -101,6 +103,12 @@ public final class OffsetMapBuilder {
     /** Leaves the offsets from the last record up to {@code copyOffset}, that of the next one, unmapped. */
     public void skipTo(long copyOffset) {
         ranges.skipTo(copyOffset);
+        markIncomplete(copyOffset);
+    }
+
+    /** Records that an unlisted loss may precede the record at {@code copyOffset}, or an earlier one. */
+    public void markIncomplete(long copyOffset) {
+        completeFromOffset = Math.max(completeFromOffset, copyOffset + 1);
     }
 
     /** Returns whether a record with {@code header} can be the next one of the current segment. */
@@ -149,6 +157,7 @@ public final class OffsetMapBuilder {
         if (!continuesSegment(header)) {
             // The stream may have started before this record, so a copy that loses all records must resume at 0.
             startSegment(new OriginPosition(header.topicId(), OriginPosition.UNKNOWN_EPOCH, 0));
+            markIncomplete(copyOffset);
         }
         addRecord(copyOffset, header.leaderEpoch(), header.offset());
     }
@@ -159,7 +168,7 @@ public final class OffsetMapBuilder {
      */
     public void skipToRecord(long copyOffset, OriginHeader header) {
         if (header.topicId().equals(getOriginTopicId()) && header.offset() >= originEndOffset) {
-            ranges.skipTo(copyOffset);
+            skipTo(copyOffset);
             addRecord(copyOffset, header.leaderEpoch(), header.offset());
         }
     }
@@ -220,6 +229,8 @@ public final class OffsetMapBuilder {
         segments = merged.segments;
         segmentCount = merged.segmentCount;
         losses = merged.losses;
+        completeFromOffset =
+                Math.max(merged.completeFromOffset, completeFromOffset > endOffset ? completeFromOffset : 0);
     }
 
     public OffsetMap build(int fenceLeaderEpoch, long fenceOffset, long sequence) {
@@ -234,7 +245,8 @@ public final class OffsetMapBuilder {
                         new LogPosition(originEndLeaderEpoch, originEndOffset),
                         endsWithLoss,
                         ranges.getRanges(),
-                        lastRecord));
+                        lastRecord),
+                completeFromOffset);
     }
 
     private Uuid getOriginTopicId() {
@@ -266,6 +278,9 @@ public final class OffsetMapBuilder {
                             new OriginGap(last.gap().start(), loss.gap().end())));
         } else {
             extended.add(loss);
+        }
+        if (extended.size() > OffsetMap.MAX_LOSS_COUNT) {
+            markIncomplete(loss.copyOffset());
         }
         losses =
                 List.copyOf(extended.subList(Math.max(0, extended.size() - OffsetMap.MAX_LOSS_COUNT), extended.size()));

@@ -64,7 +64,10 @@ final class SyncCodec {
             snapshot.addLosses(encodeSegment(new Segment(
                     loss.copyOffset(), loss.gap().end(), new LogPosition(start.leaderEpoch(), start.offset()))));
         }
-        return snapshot.addAllSinkProducerIds(map.sinkProducerIds()).build().toByteArray();
+        return snapshot.setCompleteFromOffset(map.completeFromOffset())
+                .addAllSinkProducerIds(map.sinkProducerIds())
+                .build()
+                .toByteArray();
     }
 
     private static StoredSyncSegment.Builder encodeSegment(Segment segment) {
@@ -98,7 +101,10 @@ final class SyncCodec {
                 decodeSegments(snapshot.getSegmentsList(), progress),
                 losses,
                 List.copyOf(snapshot.getSinkProducerIdsList()),
-                progress);
+                progress,
+                snapshot.hasCompleteFromOffset()
+                        ? checkBounds("complete offset", snapshot.getCompleteFromOffset(), 0, MAX_OFFSET + 1)
+                        : progress.copyEndOffset());
     }
 
     private static List<Segment> decodeSegments(List<StoredSyncSegment> stored, SyncProgress progress)

@@ -17,6 +17,11 @@ public final class OriginEndEstimate {
         knownOffset = offset;
     }
 
+    /** Like {@link #setKnownOffset}, for the end of a peer's copy, beyond which the origin may extend. */
+    public void raiseKnownOffset(long offset) {
+        knownOffset = Math.max(knownOffset, offset);
+    }
+
     /** Forgets the reports, because the origin's offsets restart at {@code offset}. */
     public void restartAt(long offset) {
         knownOffset = offset;

@@ -28,6 +28,7 @@ public final class PartitionProblems {
     public static final String ORIGIN_UNVERIFIED = "origin_unverified";
     public static final String POSSIBLE_MISSED_TOMBSTONES = "possible_missed_tombstones";
     public static final String ORIGIN_RECREATED = "origin_recreated";
+    public static final String FORMER_TOPIC_UNFINISHED = "former_topic_unfinished";
     public static final String COPY_TRUNCATED = "copy_truncated";
     public static final String COPY_UNVERIFIED = "copy_unverified";
     public static final String DUPLICATE_RECORDS = "duplicate_records";
@@ -150,6 +151,21 @@ public final class PartitionProblems {
                 "The origin topic's ID changed from %s, copied up to offset %d, to %s. The new topic's records follow in the same copy."
                         .formatted(previous.topicId(), previous.offset(), start.topicId()),
                 "None is needed. Only copies hold the previous topic's records, so deleting this one destroys them.");
+    }
+
+    /** {@code hasRecords} is false if {@code peer} did not answer. */
+    public void reportUnfinishedTopic(OriginPosition end, String peer, boolean hasRecords) {
+        reportIncident(
+                FORMER_TOPIC_UNFINISHED,
+                "The copy ends the origin's former topic %s at offset %d. Site %s %s."
+                        .formatted(
+                                end.topicId(),
+                                end.offset(),
+                                peer,
+                                hasRecords
+                                        ? "holds later records of it, but not all from that offset on"
+                                        : "did not answer, and may hold later records of it"),
+                "Consumers that need those records must read them at site " + peer + ".");
     }
 
     public void reportObsoleteAdoption(long originEndOffset) {

@@ -1,0 +1,25 @@
+package io.sitemirror.worker.feed;
+
+import io.sitemirror.client.OriginPartition;
+import java.util.List;
+
+/** A target's access to the copies at its peers, the other targets of an origin. Confined to one scheduler. */
+public interface PeerFeed {
+    /** Returns the other sites to which the configuration copies {@code partition}. */
+    List<String> getPeers(OriginPartition partition);
+
+    /** Returns whether a worker of {@code site} is connected. */
+    boolean isConnected(String site);
+
+    /**
+     * Returns whether {@code site} has been disconnected for longer than connections need to return, also since the
+     * connection to {@code otherSite} last changed. The end of an outage reconnects the sites one after the other.
+     */
+    boolean isUnreachable(String site, String otherSite);
+
+    /** Runs {@code listener} whenever a site becomes connected. */
+    void setConnectionListener(Runnable listener);
+
+    /** Streams the copy of {@code partition} at {@code peer}. Until the peer answers, the request outlives connections. */
+    FeedSubscription subscribe(String peer, OriginPartition partition, CopyRequest request, CopyListener listener);
+}

@@ -1,0 +1,139 @@
+package io.sitemirror.worker.sink;
+
+import static java.util.Objects.requireNonNull;
+
+import io.sitemirror.client.OriginPartition;
+import io.sitemirror.worker.feed.CopyListener;
+import io.sitemirror.worker.feed.CopyRequest;
+import io.sitemirror.worker.feed.FeedSubscription;
+import io.sitemirror.worker.feed.PeerFeed;
+import io.sitemirror.worker.feed.RecordBlock;
+import io.sitemirror.worker.runtime.Scheduler;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
+
+/** Sends requests to a partition's peers, one at a time, until a peer has records for one or all have answered. */
+final class PeerSearch {
+    /** Covers a takeover or a broker's failover at the peer. */
+    private static final long ANSWER_TIMEOUT_NANOS = Duration.ofSeconds(15).toNanos();
+
+    record Query(String peer, CopyRequest request) {}
+
+    interface Listener {
+        /** The search is over, and {@code query} is the stream's. Returns the receiver of its further events, or null to cancel it. */
+        @Nullable
+        CopyListener onFound(Query query, FeedSubscription subscription);
+
+        /** {@code end} is null if the peer was unreachable or did not answer. */
+        void onNoRecords(Query query, CopyListener.@Nullable End end);
+
+        /** No peer has records. */
+        void onFinished();
+    }
+
+    private final Scheduler scheduler;
+    private final PeerFeed peers;
+    private final OriginPartition origin;
+    private final Consumer<Runnable> guard;
+    private final Queue<Query> queries;
+    private final Listener listener;
+    private @Nullable Attempt attempt;
+
+    /** {@code guard} runs each event of a peer. */
+    PeerSearch(
+            SinkContext context,
+            OriginPartition origin,
+            List<Query> queries,
+            Consumer<Runnable> guard,
+            Listener listener) {
+        scheduler = context.scheduler();
+        peers = context.peers();
+        this.origin = origin;
+        this.queries = new ArrayDeque<>(queries);
+        this.guard = guard;
+        this.listener = listener;
+    }
+
+    /** Starts the search, or gives up on a peer that is unreachable or late. Returns false if no query remains. */
+    boolean advance() {
+        if (attempt != null) {
+            Query query = attempt.query;
+            boolean late =
+                    !query.request().follow() && scheduler.getNanoTime() - attempt.startNanos > ANSWER_TIMEOUT_NANOS;
+            if (!late && !isUnreachable(query)) {
+                return true;
+            }
+            cancel();
+            listener.onNoRecords(query, null);
+        }
+        while (!queries.isEmpty() && isUnreachable(queries.element())) {
+            listener.onNoRecords(queries.remove(), null);
+        }
+        attempt = queries.isEmpty() ? null : new Attempt(queries.remove());
+        return attempt != null;
+    }
+
+    /** Removes the remaining queries that are not about {@code topicId}. */
+    void skipOtherTopics(Uuid topicId) {
+        queries.removeIf(query -> !query.request().position().topicId().equals(topicId));
+    }
+
+    void cancel() {
+        if (attempt != null) {
+            attempt.subscription.cancel();
+            attempt = null;
+        }
+    }
+
+    private boolean isUnreachable(Query query) {
+        return peers.isUnreachable(query.peer(), origin.site());
+    }
+
+    private final class Attempt implements CopyListener {
+        private final long startNanos = scheduler.getNanoTime();
+        private final Query query;
+        private final FeedSubscription subscription;
+        private @Nullable CopyListener receiver;
+
+        Attempt(Query query) {
+            this.query = query;
+            subscription = peers.subscribe(query.peer(), origin, query.request(), this);
+        }
+
+        @Override
+        public void onFound() {
+            guard.accept(() -> {
+                attempt = null;
+                receiver = listener.onFound(query, subscription);
+            });
+            if (receiver == null) {
+                subscription.cancel();
+            }
+        }
+
+        @Override
+        public void onBlock(RecordBlock block) {
+            guard.accept(() -> requireNonNull(receiver).onBlock(block));
+        }
+
+        @Override
+        public void onEnd(End end) {
+            guard.accept(() -> {
+                if (receiver != null) {
+                    receiver.onEnd(end);
+                    return;
+                }
+                PeerSearch.this.cancel();
+                listener.onNoRecords(query, end);
+                if (!advance()) {
+                    listener.onFinished();
+                }
+            });
+        }
+    }
+}

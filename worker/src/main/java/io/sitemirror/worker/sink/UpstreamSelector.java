@@ -1,0 +1,327 @@
+package io.sitemirror.worker.sink;
+
+import static java.util.Objects.requireNonNull;
+
+import io.sitemirror.client.OriginPartition;
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.config.StartPosition;
+import io.sitemirror.worker.feed.CopyListener;
+import io.sitemirror.worker.feed.CopyRequest;
+import io.sitemirror.worker.feed.FeedSubscription;
+import io.sitemirror.worker.feed.RecordBlock;
+import io.sitemirror.worker.offsetsync.PartitionRecorder;
+import io.sitemirror.worker.offsetsync.map.OffsetMap;
+import io.sitemirror.worker.sink.RecordQueue.Gap;
+import io.sitemirror.worker.sink.divergence.Divergence;
+import io.sitemirror.worker.sink.status.PartitionProblems;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when one partition is copied from a peer instead of its origin: before the copy passes a {@link Gap}, and
+ * while the origin does not serve it. After a peer's stream, the writer subscribes at the origin again.
+ */
+final class UpstreamSelector implements PeerSearch.Listener {
+    private static final long MIN_RETRY_INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
+    private static final long MAX_RETRY_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
+
+    /** A peer's copy of a deleted topic rarely grows, and the copies of such topics can be many. */
+    private static final long MAX_DELETED_TOPIC_RETRY_INTERVAL_NANOS =
+            Duration.ofMinutes(1).toNanos();
+
+    /** One of several peers is followed for this long, because another one may have more records by then. */
+    private static final long ROTATION_INTERVAL_NANOS = Duration.ofSeconds(15).toNanos();
+
+    private final SinkContext context;
+    private final RecordQueue queue;
+    private final PartitionProblems problems;
+    private final Supplier<CopySettings> settings;
+    private final Supplier<PartitionRecorder> recorder;
+    private final Consumer<Runnable> guard;
+    private final Runnable onChange;
+    private @Nullable PeerSearch search;
+
+    /** The gap that waits for {@link #search}, or null if that is not the reason for the search. */
+    private @Nullable Gap heldGap;
+
+    private @Nullable Gap passedGap;
+
+    /** Where the copy ended when the search started. */
+    private @Nullable OriginPosition searchPosition;
+
+    private long searchNanos;
+    private long nextSearchNanos;
+    private long retryIntervalNanos = MIN_RETRY_INTERVAL_NANOS;
+
+    /** Whether the search, or the stream that it found, follows a peer until the origin returns. */
+    private boolean following;
+
+    private boolean hasSeveralPeers;
+
+    /** A peer that holds records which this copy lacks, while the origin does not serve them. */
+    private @Nullable String longerCopySite;
+
+    /** {@code recorder} is used only between a takeover and the next {@link #reset}. {@code guard} runs each event of a peer. */
+    UpstreamSelector(
+            SinkContext context,
+            RecordQueue queue,
+            PartitionProblems problems,
+            Supplier<CopySettings> settings,
+            Supplier<PartitionRecorder> recorder,
+            Consumer<Runnable> guard,
+            Runnable onChange) {
+        this.context = context;
+        this.queue = queue;
+        this.problems = problems;
+        this.settings = settings;
+        this.recorder = recorder;
+        this.guard = guard;
+        this.onChange = onChange;
+        nextSearchNanos = context.scheduler().getNanoTime();
+    }
+
+    /** Returns the peer that is known to hold records which this copy lacks and the origin does not serve, or null. */
+    @Nullable
+    String getLongerCopySite() {
+        return longerCopySite;
+    }
+
+    /** Ends the search. A stream that it has found belongs to the queue. */
+    void reset() {
+        if (search != null) {
+            search.cancel();
+            search = null;
+        }
+        heldGap = null;
+    }
+
+    /** Returns whether the peers have been asked at {@code gap}, and starts to ask them otherwise. */
+    boolean mayPassGap(Gap gap) {
+        if (gap.equals(passedGap)) {
+            return true;
+        }
+        if (!settings.get().isEnabledForPeers()) {
+            // A paused copy asks its peers when it continues.
+            return context.peers().getPeers(queue.getOrigin()).isEmpty();
+        }
+        if (!gap.equals(heldGap)) {
+            startSearch(createRequests(gap), false);
+            heldGap = gap;
+        }
+        return !isHoldingGap();
+    }
+
+    boolean mayResolve(Divergence divergence) {
+        return mayPassGap(new Gap(queue.getCopiedPosition(), null, null, divergence));
+    }
+
+    /** Returns whether a gap still waits for a peer, even if the queue has dropped the entries after it. */
+    boolean isHoldingGap() {
+        if (heldGap != null && !requireNonNull(search).advance()) {
+            finishSearch();
+        }
+        return heldGap != null;
+    }
+
+    /** Ends the following of a peer once the origin serves the partition again, or once another peer has its turn. */
+    void returnToConnectedOrigin() {
+        boolean originServes = settings.get().isEnabled(getIndex())
+                && context.peers().isConnected(queue.getOrigin().site());
+        if (following
+                && (originServes
+                        || (hasSeveralPeers
+                                && context.scheduler().getNanoTime() - searchNanos > ROTATION_INTERVAL_NANOS))) {
+            following = false;
+            reset();
+            if (queue.isSubscribedToPeer()) {
+                queue.unsubscribe();
+            }
+            longerCopySite = originServes ? null : longerCopySite;
+        } else if (originServes && longerCopySite != null && queue.getCaughtUpNanos() > searchNanos) {
+            longerCopySite = null;
+        }
+    }
+
+    /** Asks the peers if the origin does not serve the partition. The queue must be empty. */
+    void followPeersIfNeeded() {
+        if (search != null && (!Objects.equals(searchPosition, queue.getCopiedPosition()) || !search.advance())) {
+            finishSearch();
+        }
+        if (search != null || queue.isSubscribedToPeer() || !settings.get().isEnabledForPeers()) {
+            return;
+        }
+        OriginPartition origin = queue.getOrigin();
+        boolean exported = settings.get().isEnabled(getIndex());
+        if (exported && context.peers().isConnected(origin.site())) {
+            retryImmediately();
+            if (queue.takeOriginStall()) {
+                startSearch(createRequests(null, settings.get().topic().origin().topicId()), false);
+            }
+        } else if (context.scheduler().getNanoTime() - nextSearchNanos >= 0
+                && context.peers().getPeers(origin).stream()
+                        .anyMatch(peer -> context.peers().isConnected(peer)
+                                && (!exported || context.peers().isUnreachable(origin.site(), peer)))) {
+            startSearch(createRequests(null, settings.get().topic().origin().topicId()), exported);
+        }
+        if (search != null && !search.advance()) {
+            finishSearch();
+        }
+    }
+
+    @Override
+    public @Nullable CopyListener onFound(PeerSearch.Query query, FeedSubscription subscription) {
+        boolean current = Objects.equals(searchPosition, queue.getCopiedPosition())
+                && (heldGap != null || (queue.isEmpty() && queue.getUnresolvedDivergence() == null));
+        search = null;
+        heldGap = null;
+        if (!current) {
+            return null;
+        }
+        longerCopySite = query.request().follow() ? null : query.peer();
+        queue.continueFromPeer(
+                subscription,
+                settings.get().topic().origin().topicId(),
+                query.request().position());
+        return new PeerStream(query.peer());
+    }
+
+    @Override
+    public void onNoRecords(PeerSearch.Query query, CopyListener.@Nullable End end) {
+        OriginPosition position = query.request().position();
+        boolean formerTopic =
+                !position.topicId().equals(settings.get().topic().origin().topicId());
+        if (formerTopic && heldGap != null && (end == null || end == CopyListener.End.UNSERVED_RECORDS)) {
+            problems.reportUnfinishedTopic(position, query.peer(), end != null);
+        } else if (formerTopic && end == null && search != null) {
+            // Only the origin's own records are a reason to leave the former topic without this peer's answer.
+            search.skipOtherTopics(position.topicId());
+        } else if (heldGap == null && end == CopyListener.End.UNSERVED_RECORDS) {
+            longerCopySite = query.peer();
+        }
+    }
+
+    @Override
+    public void onFinished() {
+        finishSearch();
+        onChange.run();
+    }
+
+    private int getIndex() {
+        return queue.getOrigin().partition();
+    }
+
+    private List<CopyRequest> createRequests(Gap gap) {
+        OriginPosition start = gap.start();
+        return createRequests(gap.successor(), start != null && start.offset() > 0 ? start.topicId() : null);
+    }
+
+    /** Returns the continuation of the copy, and then the start of {@code newTopicId} if the copy has not reached that. */
+    private List<CopyRequest> createRequests(CopyRequest.@Nullable Successor successor, @Nullable Uuid newTopicId) {
+        CopySettings current = settings.get();
+        if (context.peers().getPeers(queue.getOrigin()).isEmpty()) {
+            return List.of();
+        }
+        OffsetMap map = CopyRequests.getMap(recorder.get());
+        boolean adopted = current.topic().adoptedPrefixes().containsKey(getIndex());
+        OriginPosition position = queue.getCopiedPosition();
+        List<CopyRequest> requests = new ArrayList<>();
+        CopyRequest continuation = CopyRequests.createContinuation(map, successor, adopted);
+        // The queue's position can have an earlier leader epoch than the map's, if the origin has forgotten the latter.
+        if (continuation != null && position != null && continuation.position().offset() == position.offset()) {
+            requests.add(continuation.withPosition(position));
+        }
+        boolean startsAtZero =
+                position != null || (!adopted && current.getStart(getIndex()).equals(StartPosition.EARLIEST));
+        CopyRequest start = newTopicId != null && startsAtZero ? CopyRequests.createStart(map, newTopicId) : null;
+        if (start != null) {
+            requests.add(start);
+        }
+        return requests;
+    }
+
+    private void startSearch(List<CopyRequest> requests, boolean follow) {
+        reset();
+        OriginPartition origin = queue.getOrigin();
+        List<String> peers = requests.isEmpty() ? List.of() : context.peers().getPeers(origin);
+        List<PeerSearch.Query> queries = new ArrayList<>();
+        requests.forEach(request -> peers.forEach(peer -> queries.add(new PeerSearch.Query(peer, request))));
+        List<String> connectedPeers =
+                peers.stream().filter(context.peers()::isConnected).toList();
+        if (follow && !connectedPeers.isEmpty()) {
+            CopyRequest last = requests.get(requests.size() - 1);
+            PeerSearch.Query followed = new PeerSearch.Query(connectedPeers.get(connectedPeers.size() - 1), last);
+            queries.remove(followed);
+            queries.add(new PeerSearch.Query(followed.peer(), last.withFollow()));
+        }
+        following = follow;
+        hasSeveralPeers = peers.size() > 1;
+        searchPosition = queue.getCopiedPosition();
+        searchNanos = context.scheduler().getNanoTime();
+        search = new PeerSearch(context, origin, queries, guard, this);
+    }
+
+    private void finishSearch() {
+        if (heldGap != null) {
+            passedGap = heldGap;
+        } else {
+            delayNextSearch();
+        }
+        reset();
+    }
+
+    private void retryImmediately() {
+        nextSearchNanos = context.scheduler().getNanoTime();
+        retryIntervalNanos = MIN_RETRY_INTERVAL_NANOS;
+    }
+
+    private void delayNextSearch() {
+        nextSearchNanos = context.scheduler().getNanoTime() + retryIntervalNanos;
+        retryIntervalNanos = Math.min(
+                2 * retryIntervalNanos,
+                settings.get().isEnabled(getIndex())
+                        ? MAX_RETRY_INTERVAL_NANOS
+                        : MAX_DELETED_TOPIC_RETRY_INTERVAL_NANOS);
+    }
+
+    /** Passes a peer's stream to the queue. */
+    private final class PeerStream implements CopyListener {
+        private final String peer;
+        private boolean hasBlocks;
+
+        PeerStream(String peer) {
+            this.peer = peer;
+        }
+
+        @Override
+        public void onFound() {
+            throw new IllegalStateException("Site " + peer + " has accepted the subscription twice");
+        }
+
+        @Override
+        public void onBlock(RecordBlock block) {
+            hasBlocks = true;
+            longerCopySite = block.endOffset() > block.nextPosition().offset() ? peer : null;
+            queue.onBlock(block);
+        }
+
+        @Override
+        public void onEnd(End end) {
+            if (end != End.INTERRUPTED) {
+                longerCopySite = end == End.UNSERVED_RECORDS ? peer : null;
+            }
+            if (hasBlocks || end == End.INTERRUPTED) {
+                retryImmediately();
+            } else {
+                delayNextSearch();
+            }
+            queue.unsubscribe();
+            onChange.run();
+        }
+    }
+}

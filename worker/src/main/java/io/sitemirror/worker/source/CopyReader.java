@@ -1,0 +1,291 @@
+package io.sitemirror.worker.source;
+
+import static java.util.Objects.requireNonNull;
+
+import io.sitemirror.worker.feed.CopyRequest;
+import io.sitemirror.worker.kafka.fetch.LogBatch;
+import io.sitemirror.worker.kafka.fetch.LogChunk;
+import io.sitemirror.worker.kafka.fetch.LogCursor;
+import io.sitemirror.worker.kafka.fetch.LogListener;
+import io.sitemirror.worker.kafka.fetch.LogPosition;
+import io.sitemirror.worker.kafka.fetch.LogReader;
+import io.sitemirror.worker.offsetsync.map.OffsetMap;
+import io.sitemirror.worker.offsetsync.map.Segment;
+import io.sitemirror.worker.runtime.Cancellable;
+import io.sitemirror.worker.runtime.Scheduler;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicIdPartition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers one {@link CopyRequest} from a local copy, as a cursor in origin coordinates. It reads only offsets that the
+ * copy's writer has mapped, because only the map shows losses and the ends of segments.
+ *
+ * <p>The search for the target's position retains no records, so it ignores {@link #pause}. A target that waits for
+ * the answer is therefore not delayed by the connection's backlog.
+ */
+final class CopyReader implements LogCursor, LogListener {
+    interface Listener {
+        /** The copy continues the target's. Chunks follow while the reader is not paused. */
+        void onCopyFound();
+
+        void onChunk(LogChunk chunk);
+
+        /** The last event. */
+        void onCopyEnd(boolean hasUnservedRecords);
+    }
+
+    /** Batches that were fetched before the writer had mapped them. */
+    private final ArrayDeque<LogBatch> unmappedBatches = new ArrayDeque<>(1);
+
+    private final Set<Segment> refusedSegments = new HashSet<>(2);
+    private final Scheduler scheduler;
+    private final LogReader reader;
+    private final TopicIdPartition copy;
+    private final CopyRequest request;
+    private final Listener listener;
+    private final Cancellable watch;
+    private CopyStates.@Nullable State state;
+    private @Nullable CopySeek seek;
+    private @Nullable CopyScan scan;
+    private @Nullable LogCursor cursor;
+    private long fetchedEndOffset;
+    private long caughtUpNanos = Long.MIN_VALUE;
+    private boolean hasRefusedRecords;
+    private boolean found;
+    private boolean paused;
+    private boolean cancelled;
+
+    /** The listener has not received a chunk since it resumed the reader, and waits for one. */
+    private boolean chunkDue;
+
+    CopyReader(
+            Scheduler scheduler,
+            LogReader reader,
+            CopyStates states,
+            TopicIdPartition copy,
+            CopyRequest request,
+            Listener listener) {
+        this.scheduler = scheduler;
+        this.reader = reader;
+        this.copy = copy;
+        this.request = request;
+        this.listener = listener;
+        watch = states.watchCopy(copy, scheduler, this::onState);
+    }
+
+    @Override
+    public void pause() {
+        paused = true;
+        if (cursor != null && found) {
+            cursor.pause();
+        }
+    }
+
+    @Override
+    public void resume() {
+        if (paused) {
+            paused = false;
+            chunkDue = true;
+            scheduler.execute(this::continueScan);
+        }
+    }
+
+    @Override
+    public void cancel() {
+        cancelled = true;
+        watch.cancel();
+        stopScan();
+    }
+
+    /** Returns the caught-up time of the copy itself, once all of it has been delivered. */
+    @Override
+    public long getCaughtUpNanos() {
+        return caughtUpNanos;
+    }
+
+    @Override
+    public void onChunk(LogChunk chunk) {
+        unmappedBatches.addAll(chunk.batches());
+        fetchedEndOffset = chunk.nextPosition().offset();
+        continueScan();
+    }
+
+    @Override
+    public void onRecordsDeleted(long firstLostOffset, long logStartOffset) {
+        fetchedEndOffset = logStartOffset;
+        continueScan();
+    }
+
+    @Override
+    public void onTruncation(long previousOffset, LogPosition divergence) {
+        restartSearch();
+    }
+
+    @Override
+    public void onError(KafkaException retriedError) {}
+
+    private void onState(CopyStates.State newState) {
+        state = newState;
+        if (scan != null && !scan.updateMap(newState.map())) {
+            restartSearch();
+        } else if (scan != null) {
+            continueScan();
+        } else if (seek == null) {
+            selectSegment();
+        }
+    }
+
+    /** The copy was truncated or fenced again. Its writer's next state starts the search anew. */
+    private void restartSearch() {
+        if (found) {
+            endStream(false);
+        } else {
+            stopScan();
+            refusedSegments.clear();
+            hasRefusedRecords = false;
+        }
+    }
+
+    private void selectSegment() {
+        OffsetMap map = requireNonNull(state).map();
+        CopySegments segments = new CopySegments(map, request);
+        Segment segment = segments.findCandidates().stream()
+                .filter(candidate -> !refusedSegments.contains(candidate))
+                .findFirst()
+                .orElse(null);
+        if (segment != null) {
+            int index = map.segments().lastIndexOf(segment);
+            seek = new CopySeek(
+                    reader, copy, map, index, request.position().offset(), offset -> startScan(map, segment, offset));
+            seek.start();
+        } else if (!request.follow()) {
+            endStream(refusedSegments.isEmpty() ? segments.extendsBeyondPosition() : hasRefusedRecords);
+        } else if (!segments.isBehind()) {
+            endStream(true);
+        }
+    }
+
+    private void startScan(OffsetMap map, Segment segment, long startOffset) {
+        seek = null;
+        scan = new CopyScan(request, map, segment, startOffset);
+        openCursor(startOffset);
+        onState(requireNonNull(state));
+    }
+
+    private void openCursor(long startOffset) {
+        closeCursor();
+        fetchedEndOffset = startOffset;
+        cursor = reader.openCursor(copy, LogPosition.ofOffset(startOffset), IsolationLevel.READ_UNCOMMITTED, this);
+    }
+
+    private void continueScan() {
+        if (scan == null || (found && paused)) {
+            return;
+        }
+        if (found) {
+            deliverRecords(scan);
+        } else {
+            locatePosition(scan);
+        }
+        if (cursor != null && unmappedBatches.isEmpty() && !(found && paused)) {
+            cursor.resume();
+        } else if (cursor != null) {
+            cursor.pause();
+        }
+    }
+
+    /** Passes the mapped batches to {@code handler}, and returns whether the scan has reached the end of the segment. */
+    private boolean scanBatches(CopyScan current, Consumer<LogBatch> handler) {
+        CopyScan.Status status = current.getStatus();
+        long endOffset = current.getCopyEndOffset();
+        while (current.getStatus() == status
+                && !unmappedBatches.isEmpty()
+                && unmappedBatches.element().lastOffset() < endOffset) {
+            handler.accept(unmappedBatches.remove());
+        }
+        if (current.getStatus() != status) {
+            return false;
+        }
+        current.skipTo(Math.min(
+                endOffset,
+                unmappedBatches.isEmpty()
+                        ? fetchedEndOffset
+                        : unmappedBatches.element().baseOffset()));
+        return current.getNextCopyOffset() >= endOffset;
+    }
+
+    private void locatePosition(CopyScan current) {
+        boolean atEnd = scanBatches(current, current::locateInBatch);
+        if (atEnd && request.follow() && current.isInLastSegment()) {
+            current.finishSegment();
+        }
+        if (current.getStatus() == CopyScan.Status.SERVING) {
+            found = true;
+            paused = true;
+            openCursor(current.getNextCopyOffset());
+            listener.onCopyFound();
+        } else if (current.getStatus() == CopyScan.Status.SAME_AS_ORIGIN) {
+            endStream(false);
+        } else if (current.getStatus() == CopyScan.Status.REFUSED || atEnd) {
+            hasRefusedRecords |= current.getStatus() == CopyScan.Status.REFUSED;
+            refusedSegments.add(current.getSegment());
+            stopScan();
+            selectSegment();
+        }
+    }
+
+    private void deliverRecords(CopyScan current) {
+        LogPosition previous = current.getPosition();
+        List<LogBatch> batches = new ArrayList<>();
+        boolean atEnd = scanBatches(current, batch -> current.readBatch(batch, batches));
+        if (atEnd && current.isInLastSegment()) {
+            current.finishSegment();
+            if (current.getPosition().offset() >= current.getOriginEnd().offset()) {
+                caughtUpNanos = Math.max(caughtUpNanos, requireNonNull(state).caughtUpNanos());
+            }
+        }
+        LogPosition position = current.getPosition();
+        if (!position.equals(previous) || (atEnd && chunkDue)) {
+            chunkDue = false;
+            long endOffset = atEnd ? position.offset() : current.getOriginEnd().offset();
+            listener.onChunk(new LogChunk(batches, position, 0, endOffset, endOffset));
+        }
+        if (current.getStatus() == CopyScan.Status.REFUSED) {
+            endStream(true);
+        } else if (atEnd && !(request.follow() && current.isInLastSegment())) {
+            endStream(false);
+        }
+    }
+
+    private void endStream(boolean hasUnservedRecords) {
+        if (!cancelled) {
+            cancel();
+            listener.onCopyEnd(hasUnservedRecords);
+        }
+    }
+
+    private void stopScan() {
+        if (seek != null) {
+            seek.cancel();
+        }
+        seek = null;
+        scan = null;
+        closeCursor();
+    }
+
+    private void closeCursor() {
+        unmappedBatches.clear();
+        if (cursor != null) {
+            cursor.cancel();
+            cursor = null;
+        }
+    }
+}

@@ -1,0 +1,72 @@
+package io.sitemirror.worker.source;
+
+import io.sitemirror.worker.offsetsync.map.OffsetMap;
+import io.sitemirror.worker.runtime.Cancellable;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.apache.kafka.common.TopicIdPartition;
+
+/** Passes the offset maps of the copies that a worker's sink writes to the streams that serve those copies. */
+public final class CopyStates {
+    /**
+     * One observation of a copy by its writer.
+     *
+     * @param caughtUpNanos the copy held everything that was readable at the origin at this time, or {@link
+     *     Long#MIN_VALUE}
+     */
+    public record State(OffsetMap map, long caughtUpNanos) {}
+
+    private final Map<TopicIdPartition, Supplier<State>> writers = new HashMap<>();
+    private final Map<TopicIdPartition, List<Consumer<State>>> watchers = new HashMap<>();
+    private final Executor sinkExecutor;
+
+    /** All methods except {@link #watchCopy} belong to {@code sinkExecutor}. */
+    public CopyStates(Executor sinkExecutor) {
+        this.sinkExecutor = sinkExecutor;
+    }
+
+    public void addWriter(TopicIdPartition copy, Supplier<State> writer) {
+        writers.put(copy, writer);
+    }
+
+    public void removeWriter(TopicIdPartition copy) {
+        writers.remove(copy);
+    }
+
+    /** Sends the current state of {@code copy} to its watchers, if it has any. */
+    public void publishState(TopicIdPartition copy) {
+        List<Consumer<State>> copyWatchers = watchers.isEmpty() ? null : watchers.get(copy);
+        Supplier<State> writer = copyWatchers == null ? null : writers.get(copy);
+        if (copyWatchers != null && writer != null) {
+            State state = writer.get();
+            copyWatchers.forEach(watcher -> watcher.accept(state));
+        }
+    }
+
+    /** Runs {@code listener} on {@code executor}, the caller's, with each state of {@code copy} while this worker writes it. */
+    Cancellable watchCopy(TopicIdPartition copy, Executor executor, Consumer<State> listener) {
+        AtomicBoolean cancelled = new AtomicBoolean();
+        Consumer<State> watcher = state -> executor.execute(() -> {
+            if (!cancelled.get()) {
+                listener.accept(state);
+            }
+        });
+        sinkExecutor.execute(() -> {
+            watchers.computeIfAbsent(copy, unused -> new ArrayList<>(1)).add(watcher);
+            publishState(copy);
+        });
+        return () -> {
+            cancelled.set(true);
+            sinkExecutor.execute(() -> watchers.computeIfPresent(copy, (unused, copyWatchers) -> {
+                copyWatchers.remove(watcher);
+                return copyWatchers.isEmpty() ? null : copyWatchers;
+            }));
+        };
+    }
+}

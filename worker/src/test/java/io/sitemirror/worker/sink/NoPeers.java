@@ -1,0 +1,35 @@
+package io.sitemirror.worker.sink;
+
+import io.sitemirror.client.OriginPartition;
+import io.sitemirror.worker.feed.CopyListener;
+import io.sitemirror.worker.feed.CopyRequest;
+import io.sitemirror.worker.feed.FeedSubscription;
+import io.sitemirror.worker.feed.PeerFeed;
+import java.util.List;
+
+/** The peers of a site that is its origin's only target. */
+final class NoPeers implements PeerFeed {
+    @Override
+    public List<String> getPeers(OriginPartition partition) {
+        return List.of();
+    }
+
+    @Override
+    public boolean isConnected(String site) {
+        return true;
+    }
+
+    @Override
+    public boolean isUnreachable(String site, String otherSite) {
+        return false;
+    }
+
+    @Override
+    public void setConnectionListener(Runnable listener) {}
+
+    @Override
+    public FeedSubscription subscribe(
+            String peer, OriginPartition partition, CopyRequest request, CopyListener listener) {
+        throw new AssertionError("Site " + peer + " is not a peer");
+    }
+}
