@@ -1,5 +1,7 @@
 package io.sitemirror.worker.config;
 
+import java.util.List;
+
 /** Settings of the copies. */
 public record ReplicationConfig(
         @Setting(
@@ -16,9 +18,22 @@ public record ReplicationConfig(
 
         @Setting(
                 description =
-                        "Mirrors the read ACLs of mirrored topics and groups. Never grants an application write access.",
+                        "Mirrors all read ACLs of mirrored topics and groups, instead of only the denials of topics. Never grants an application write access.",
                 defaultValue = "false")
-        boolean syncAcls) {
+        boolean syncAcls,
+
+        @Setting(
+                description =
+                        "Topics whose copies may have [readers that their origins refuse](security.md#who-can-read-a-copy).",
+                topicPattern = true,
+                defaultValue = "[]")
+        List<NamePattern> aclExemptTopics,
+
+        @Setting(
+                description =
+                        "Copies records also to brokers whose [timeouts](kafka-settings.md) let a paused worker write a batch twice.",
+                defaultValue = "false")
+        boolean allowUnsafeTimeouts) {
     private static final int MAX_SHARDS = 4096;
 
     public ReplicationConfig {
@@ -29,5 +44,9 @@ public record ReplicationConfig(
             throw new IllegalArgumentException(
                     "'factor' must be between 0 and " + Short.MAX_VALUE + ", found " + factor);
         }
+    }
+
+    public boolean isAclExempt(String originTopic) {
+        return aclExemptTopics.stream().anyMatch(pattern -> pattern.matches(originTopic));
     }
 }

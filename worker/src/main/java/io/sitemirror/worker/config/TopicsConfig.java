@@ -7,7 +7,8 @@ import java.util.Map;
 /** Which origin topics are mirrored, and how. */
 public record TopicsConfig(
         @Setting(
-                description = "Topics to mirror. Internal topics and copies are never mirrored.",
+                description =
+                        "Topics to mirror. [Internal topics](topics.md#what-is-mirrored) need an entry of their own, and copies are never mirrored.",
                 topicPattern = true,
                 defaultValue = "['.*']")
         List<NamePattern> include,
@@ -23,6 +24,22 @@ public record TopicsConfig(
                 defaultValue = "[]")
         List<CopyOverride> overrides)
         implements NameFilter {
+    private static final String INTERNAL_NAME_PREFIX = "__";
+
+    @Override
+    public boolean isIncluded(String name) {
+        return NameFilter.super.isIncluded(name)
+                && (!name.startsWith(INTERNAL_NAME_PREFIX) || isIncludedExplicitly(name));
+    }
+
+    /** Returns whether an entry of {@code include} is {@code name} itself, or matches it and only names that start with two underscores. */
+    public boolean isIncludedExplicitly(String name) {
+        return include.stream().anyMatch(pattern -> {
+            String text = pattern.toString();
+            return text.replace("\\", "").equals(name) || (text.matches("__(?![?*{])[^|]*") && pattern.matches(name));
+        });
+    }
+
     /** Returns the first rule that matches {@code originTopic}, a name without an origin prefix. */
     public TopicRule getRule(String originTopic) {
         return rules.stream()

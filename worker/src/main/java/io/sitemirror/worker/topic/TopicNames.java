@@ -41,7 +41,11 @@ public final class TopicNames {
             return Optional.of(new Exclusion("no entry of flows includes it", true));
         }
         if (!config.topics().isIncluded(name)) {
-            return Optional.of(new Exclusion("topics.include or topics.exclude leaves it out", true));
+            return Optional.of(new Exclusion(
+                    name.startsWith("__") && !config.topics().isIncludedExplicitly(name)
+                            ? "it is internal by its name, and has no entry of its own in topics.include"
+                            : "topics.include or topics.exclude leaves it out",
+                    true));
         }
         String prefix = name.substring(0, Math.max(0, name.indexOf('.')));
         if (!prefix.equals(site) && config.sites().containsKey(prefix)) {

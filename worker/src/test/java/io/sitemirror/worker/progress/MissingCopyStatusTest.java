@@ -20,6 +20,7 @@ import io.sitemirror.worker.status.WorkerReport;
 import io.sitemirror.worker.status.WorkerSample;
 import io.sitemirror.worker.testing.StaticMembership;
 import io.sitemirror.worker.testing.TestConfigs;
+import io.sitemirror.worker.topic.AclPolicy;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
@@ -93,7 +94,8 @@ class MissingCopyStatusTest {
                         false,
                         Set.of(),
                         List.of(),
-                        unexportedTopics));
+                        unexportedTopics,
+                        AclPolicy.UNKNOWN));
 
         SiteStatus.Flow flow = new Leader(1).getStatusAfter(20_000).flows().get(0);
 

@@ -16,7 +16,7 @@ import org.apache.kafka.common.requests.MetadataResponse;
  */
 public final class TopicLister {
     /** A topic in one broker's metadata, which may lag behind the controller's. */
-    public record ListedTopic(String name, Uuid topicId, int partitionCount) {}
+    public record ListedTopic(String name, Uuid topicId, int partitionCount, boolean internal) {}
 
     private static final int REQUEST_TIMEOUT_MS = 5_000;
 
@@ -42,7 +42,8 @@ public final class TopicLister {
                                 .map(topic -> new ListedTopic(
                                         topic.name(),
                                         topic.topicId(),
-                                        topic.partitions().size()))
+                                        topic.partitions().size(),
+                                        topic.isInternal()))
                                 .collect(Collectors.toMap(ListedTopic::name, topic -> topic))),
                         result::completeExceptionally));
         return result;

@@ -50,7 +50,7 @@ public sealed interface CatalogEntry {
     /**
      * A topic of the local cluster.
      *
-     * @param configs empty if and only if this incarnation was never exported
+     * @param configs empty if and only if this incarnation was never exported, or is private
      */
     record Local(String name, Uuid topicId, int partitionCount, Map<String, String> configs) implements CatalogEntry {
         static String toKey(String name) {

@@ -131,6 +131,8 @@ public record CatalogState(Map<String, CatalogEntry> entries) {
         }
         return TopicNames.findExclusion(config, site, topic.name())
                 .map(TopicNames.Exclusion::reason)
-                .or(() -> topic.configs().isEmpty() ? Optional.of("its configs have not been read") : Optional.empty());
+                .or(() -> topic.configs().isEmpty()
+                        ? Optional.of("it is private, or its configs have not been read")
+                        : Optional.empty());
     }
 }

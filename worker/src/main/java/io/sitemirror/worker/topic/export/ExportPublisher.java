@@ -120,6 +120,8 @@ public final class ExportPublisher {
                     .setComplete(true)
                     .setAclsUnfiltered(next.aclsUnfiltered())
                     .setAclsListed(next.aclsListed())
+                    .setAclPolicy(
+                            ExportUpdate.AclPolicy.valueOf(next.aclPolicy().name()))
                     .setCatalogId(next.catalogId())
                     .setAclsUnreadable(next.aclsUnreadable())
                     .addAllUnpurgedTopics(next.unpurgedTopics())

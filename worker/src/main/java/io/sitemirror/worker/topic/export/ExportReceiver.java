@@ -5,6 +5,7 @@ import io.sitemirror.worker.link.ConnectionHandler;
 import io.sitemirror.worker.proto.AclRule;
 import io.sitemirror.worker.proto.ExportUpdate;
 import io.sitemirror.worker.proto.TopicState;
+import io.sitemirror.worker.topic.AclPolicy;
 import io.sitemirror.worker.topic.CopyConfigs;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.TopicCodec;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.apache.commons.lang3.EnumUtils;
 import org.apache.kafka.common.acl.AclBinding;
 
 /** The connecting end of the TOPICS service, which reports each consistent state of one origin's exports. */
@@ -76,7 +78,8 @@ public final class ExportReceiver implements ConnectionHandler {
                     update.getAclsUnreadable(),
                     Set.copyOf(update.getUnpurgedTopicsList()),
                     List.copyOf(update.getDenialVersionsList()),
-                    unexportedTopics));
+                    unexportedTopics,
+                    EnumUtils.getEnum(AclPolicy.class, update.getAclPolicy().name(), AclPolicy.UNKNOWN)));
         }
     }
 

@@ -1,5 +1,6 @@
 package io.sitemirror.worker.topic.export;
 
+import io.sitemirror.worker.topic.AclPolicy;
 import io.sitemirror.worker.topic.OriginTopic;
 import java.util.Collection;
 import java.util.HashMap;
@@ -12,7 +13,7 @@ import org.apache.kafka.common.acl.AclBinding;
  * What one site offers the others.
  *
  * @param topics by name at the origin
- * @param acls the site's own read ACLs, with its own topic names
+ * @param acls the site's own read ACLs, with its own topic names; with {@link AclPolicy#ALLOW_BY_DEFAULT}, all those of topics
  * @param aclsListed false if the site does not export ACLs or has not read them, so that none may be revoked
  * @param aclsUnfiltered false if the list omits the ACLs of topics and groups that are not mirrored, as that of an
  *     earlier release does, so that no denial may be revoked
@@ -22,6 +23,7 @@ import org.apache.kafka.common.acl.AclBinding;
  * @param unpurgedTopics the repartition topics whose old records nobody deletes
  * @param denialVersions random IDs of the recent states of the denials, ending with that of {@code acls}; empty if unknown
  * @param unexportedTopics without configs, the listed topics that {@code topics} lacks or has with another ID or fewer partitions
+ * @param aclPolicy how the site treats a topic that none of {@code acls} matches
  */
 public record SiteExports(
         Map<String, OriginTopic> topics,
@@ -33,7 +35,8 @@ public record SiteExports(
         boolean aclsUnreadable,
         Set<String> unpurgedTopics,
         List<Long> denialVersions,
-        List<OriginTopic> unexportedTopics) {
+        List<OriginTopic> unexportedTopics,
+        AclPolicy aclPolicy) {
     public static final SiteExports EMPTY = new SiteExports(Map.of(), Set.of(), false);
 
     public SiteExports(Map<String, OriginTopic> topics, Set<AclBinding> acls, boolean aclsListed) {
@@ -46,7 +49,18 @@ public record SiteExports(
             boolean aclsListed,
             boolean aclsUnfiltered,
             Map<String, List<Long>> recordSizes) {
-        this(topics, acls, aclsListed, aclsUnfiltered, recordSizes, "", false, Set.of(), List.of(), List.of());
+        this(
+                topics,
+                acls,
+                aclsListed,
+                aclsUnfiltered,
+                recordSizes,
+                "",
+                false,
+                Set.of(),
+                List.of(),
+                List.of(),
+                AclPolicy.UNKNOWN);
     }
 
     /** Returns all topics that a target should have, including the {@link #unexportedTopics}. */

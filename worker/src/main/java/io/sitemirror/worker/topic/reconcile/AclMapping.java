@@ -25,6 +25,12 @@ final class AclMapping {
         return !getReadOperations(acl).isEmpty() && !acl.pattern().name().startsWith(TopicNames.INTERNAL_PREFIX);
     }
 
+    static boolean concernsUserTopic(AclBinding acl) {
+        return acl.pattern().resourceType() == ResourceType.TOPIC
+                && !acl.isUnknown()
+                && !acl.pattern().name().startsWith(TopicNames.INTERNAL_PREFIX);
+    }
+
     /** Returns whether {@code pattern} matches one of the sorted {@code topicNames}, or a mirrored group. */
     static boolean matchesMirroredName(ResourcePattern pattern, NavigableSet<String> topicNames, NameFilter groups) {
         boolean prefixed = pattern.patternType() == PatternType.PREFIXED;

@@ -1,18 +1,22 @@
 package io.sitemirror.worker.topic.reconcile;
 
 import io.sitemirror.client.OriginPartition;
+import io.sitemirror.worker.topic.AclPolicy;
 import io.sitemirror.worker.topic.OriginTopic;
+import io.sitemirror.worker.topic.TopicAccess;
 import io.sitemirror.worker.topic.admin.TopicAdmin;
 import io.sitemirror.worker.topic.catalog.CatalogEntry.Copy;
 import io.sitemirror.worker.topic.catalog.CatalogEntry.ImportedAcl;
 import io.sitemirror.worker.topic.catalog.CatalogLog;
 import io.sitemirror.worker.topic.catalog.CatalogStore;
 import io.sitemirror.worker.topic.export.SiteExports;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -23,25 +27,32 @@ import org.apache.commons.lang3.StringUtils;
 import org.apache.commons.lang3.math.NumberUtils;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.CreateAclsResult;
+import org.apache.kafka.clients.admin.DescribeAclsOptions;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclBindingFilter;
 import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.SecurityDisabledException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.resource.PatternType;
 import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourceType;
+import org.apache.kafka.common.security.auth.KafkaPrincipal;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Imports the other sites' read ACLs. The catalog marks each imported ACL, which is never exported and is deleted when
  * no site exports it any more. An ACL that an operator created is never deleted. A denial is deleted only when its
  * origin has deleted it, because a wildcard grant outlasts the exclusion or deletion of the denied topic or group.
+ *
+ * <p>Without {@code replication.sync-acls}, only the denials of topics are imported, and only if that restricts nobody else.
  */
 final class AclReconciler {
     private static final int MAX_CHANGES_PER_CYCLE = 2_000;
+    private static final int DESCRIBE_TIMEOUT_MS = 5_000;
 
     /** A resource with only a part of its ACLs can deny the workers. */
     private static final Comparator<AclBinding> BY_RESOURCE =
@@ -52,59 +63,81 @@ final class AclReconciler {
      *
      * @param exportedAcls the local site's ACLs, if they were read
      * @param unreadable whether the local site may have ACLs that were not read
-     * @param lacksAcls whether an origin's copy could be read by a principal that the origin refuses
+     * @param lacksAcls whether the import of an origin's denial or first ACL is outstanding
+     * @param localAcls all of the cluster's ACLs after this cycle's changes
      */
-    record Result(Optional<Set<AclBinding>> exportedAcls, boolean unreadable, Predicate<OriginTopic> lacksAcls) {
-        static final Result DISABLED = new Result(Optional.empty(), false, origin -> false);
-    }
+    record Result(
+            Optional<Set<AclBinding>> exportedAcls,
+            boolean unreadable,
+            Predicate<OriginTopic> lacksAcls,
+            AclPolicy policy,
+            Set<AclBinding> localAcls) {}
 
     private final ReconcilerContext context;
     private final Admin admin;
+    private final ClusterSettingsCache settings;
     private final WorkerGrants workerGrants;
 
-    AclReconciler(ReconcilerContext context, Admin admin) {
+    AclReconciler(ReconcilerContext context, Admin admin, ClusterSettingsCache settings) {
         this.context = context;
         this.admin = admin;
+        this.settings = settings;
         workerGrants = new WorkerGrants(context.site(), context.admin()::findPrincipal);
     }
 
+    /** Returns the workers' principal, or null if it is anonymous or unknown. */
+    @Nullable
+    String findWorkerPrincipal() {
+        return workerGrants.findPrincipal();
+    }
+
     Result reconcileAcls(Map<String, SiteExports> exports) {
-        boolean restored = tryBackupOperation(context.store()::restoreImportedAcls);
-        Map<AclBinding, ImportedAcl> importedAcls = context.store().getState().getEntries(ImportedAcl.class).stream()
-                .collect(Collectors.toMap(ImportedAcl::binding, entry -> entry));
-        Map<AclBinding, ImportedAcl> expectedAcls = findExpectedAcls(exports, importedAcls);
         Set<AclBinding> existingAcls;
         try {
             existingAcls = new HashSet<>(TopicAdmin.getResult(
-                    admin.describeAcls(AclBindingFilter.ANY).values()));
+                    admin.describeAcls(AclBindingFilter.ANY, new DescribeAclsOptions().timeoutMs(DESCRIBE_TIMEOUT_MS))
+                            .values()));
+        } catch (RetriableException e) {
+            // The failure of the whole cycle keeps new topics from being exported before their ACLs.
+            throw e;
         } catch (ApiException e) {
-            reportFailure("Describe", e);
-            return createUnlistedResult(
-                    exports, expectedAcls.keySet(), importedAcls.keySet(), !(e instanceof SecurityDisabledException));
+            boolean disabled = e instanceof SecurityDisabledException;
+            if (!disabled || isSyncEnabled()) {
+                reportFailure("Describe", e);
+            }
+            return createUnlistedResult(exports, disabled ? AclPolicy.NO_AUTHORIZER : AclPolicy.UNKNOWN, Set.of());
         }
-        if (!restored || !isCatalogCurrent()) {
-            return createUnlistedResult(exports, expectedAcls.keySet(), importedAcls.keySet(), true);
-        }
+        AclPolicy policy = settings.getAclPolicy(existingAcls);
+        return tryBackupOperation(context.store()::restoreImportedAcls) && isCatalogCurrent()
+                ? importAcls(exports, policy, existingAcls)
+                : createUnlistedResult(exports, policy, existingAcls);
+    }
 
+    private Result importAcls(Map<String, SiteExports> exports, AclPolicy policy, Set<AclBinding> existingAcls) {
+        Map<AclBinding, ImportedAcl> importedAcls = getImportedAcls();
+        Map<AclBinding, ImportedAcl> expectedAcls = findExpectedAcls(exports, importedAcls);
         expectedAcls.keySet().removeIf(acl -> existingAcls.contains(acl) && !importedAcls.containsKey(acl));
+        boolean alterable = settings.canAlterAcls(existingAcls);
+        if (!isSyncEnabled() && !expectedAcls.isEmpty()) {
+            Set<ResourcePattern> restricted =
+                    existingAcls.stream().map(AclBinding::pattern).collect(Collectors.toSet());
+            expectedAcls
+                    .keySet()
+                    .removeIf(acl -> !alterable
+                            || !(importedAcls.containsKey(acl) || restrictsOnlyItsPrincipal(acl, policy, restricted)));
+        }
         List<AclBinding> operatorAcls = existingAcls.stream()
                 .filter(acl -> !importedAcls.containsKey(acl))
                 .toList();
-        List<ImportedAcl> retainedAcls = Stream.concat(
-                        expectedAcls.values().stream(),
-                        importedAcls.values().stream()
-                                .filter(entry -> !isRevocable(entry, exports)
-                                        || (isDenial(entry.binding()) && existingAcls.contains(entry.binding()))))
-                .toList();
         Set<AclBinding> ownGrants = new HashSet<>();
-        for (ImportedAcl grant : workerGrants.findGrants(
-                retainedAcls,
-                importedAcls.values().stream().filter(workerGrants::isOwnGrant).toList(),
-                operatorAcls)) {
+        for (ImportedAcl grant : isSyncEnabled()
+                ? findOwnGrants(exports, expectedAcls.values(), existingAcls, operatorAcls)
+                : List.<ImportedAcl>of()) {
             ownGrants.add(grant.binding());
             expectedAcls.put(grant.binding(), grant);
         }
         List<ImportedAcl> revokedAcls = importedAcls.values().stream()
+                .filter(entry -> isSyncEnabled() || (alterable && isTopicDenial(entry.binding())))
                 .filter(entry -> !expectedAcls.containsKey(entry.binding()) && isRevocable(entry, exports))
                 .toList();
         context.store()
@@ -116,17 +149,18 @@ final class AclReconciler {
         tryBackupOperation(context.store()::backUpImportedAcls);
         Set<AclBinding> missingAcls = new HashSet<>(expectedAcls.keySet());
         missingAcls.removeAll(existingAcls);
+        Set<AclBinding> localAcls = new HashSet<>(existingAcls);
+        List<AclBinding> deletions = revokedAcls.stream()
+                .map(ImportedAcl::binding)
+                .filter(existingAcls::contains)
+                .toList();
         try {
-            applyChanges(
-                    ownGrants,
-                    missingAcls,
-                    revokedAcls.stream()
-                            .map(ImportedAcl::binding)
-                            .filter(existingAcls::contains)
-                            .toList());
+            applyChanges(ownGrants, missingAcls, deletions);
+            selectBatch(deletions, AclPermissionType.ALLOW).forEach(localAcls::remove);
         } catch (ApiException e) {
             reportFailure("Alter", e);
         }
+        expectedAcls.keySet().stream().filter(acl -> !missingAcls.contains(acl)).forEach(localAcls::add);
         Predicate<String> lacksDenial = createTopicMatcher(missingAcls.stream().filter(AclReconciler::isDenial));
         // A cluster can allow everyone to read a topic without ACLs.
         Predicate<String> lacksFirstAcl = createTopicMatcher(missingAcls.stream())
@@ -134,41 +168,74 @@ final class AclReconciler {
                                 .filter(acl -> !missingAcls.contains(acl)))
                         .negate());
         return new Result(
-                Optional.of(operatorAcls.stream().filter(AclMapping::isExported).collect(Collectors.toSet())),
+                Optional.of(operatorAcls.stream()
+                        // Any ACL of a topic ends the access that such a cluster allows by default.
+                        .filter(acl -> AclMapping.isExported(acl)
+                                || (policy == AclPolicy.ALLOW_BY_DEFAULT && AclMapping.concernsUserTopic(acl)))
+                        .collect(Collectors.toSet())),
                 false,
-                origin -> hasUnknownAcls(origin, exports)
-                        ? wasLackingAcls(origin, exports)
-                        : lacksDenial.or(lacksFirstAcl).test(getCopyName(origin)));
+                origin -> lacksDenial.or(lacksFirstAcl).test(getCopyName(origin)),
+                policy,
+                localAcls);
+    }
+
+    private List<ImportedAcl> findOwnGrants(
+            Map<String, SiteExports> exports,
+            Collection<ImportedAcl> expectedAcls,
+            Set<AclBinding> existingAcls,
+            List<AclBinding> operatorAcls) {
+        Collection<ImportedAcl> importedAcls = getImportedAcls().values();
+        List<ImportedAcl> retainedAcls = Stream.concat(
+                        expectedAcls.stream(),
+                        importedAcls.stream()
+                                .filter(entry -> !isRevocable(entry, exports)
+                                        || (isDenial(entry.binding()) && existingAcls.contains(entry.binding()))))
+                .toList();
+        return workerGrants.findGrants(
+                retainedAcls,
+                importedAcls.stream().filter(workerGrants::isOwnGrant).toList(),
+                operatorAcls);
+    }
+
+    /** The first ACL of a topic in a cluster that allows everyone by default denies all other principals too. */
+    private boolean restrictsOnlyItsPrincipal(AclBinding denial, AclPolicy policy, Set<ResourcePattern> restricted) {
+        String principal = denial.entry().principal();
+        return (policy == AclPolicy.DENY_BY_DEFAULT || WorkerGrants.isCovered(denial.pattern(), restricted))
+                && !principal.equals(TopicAccess.ANY_PRINCIPAL)
+                && !principal.equals(
+                        Objects.requireNonNullElse(findWorkerPrincipal(), KafkaPrincipal.ANONYMOUS.toString()));
+    }
+
+    private boolean isSyncEnabled() {
+        return context.config().get().replication().syncAcls();
+    }
+
+    private Map<AclBinding, ImportedAcl> getImportedAcls() {
+        return context.store().getState().getEntries(ImportedAcl.class).stream()
+                .collect(Collectors.toMap(ImportedAcl::binding, entry -> entry));
     }
 
     /** A cluster without an authorizer lacks every ACL. If they are only unreadable, an existing copy continues unless its origin has a denial that was never imported. */
     private Result createUnlistedResult(
-            Map<String, SiteExports> exports,
-            Set<AclBinding> expectedAcls,
-            Set<AclBinding> importedAcls,
-            boolean unreadable) {
+            Map<String, SiteExports> exports, AclPolicy policy, Set<AclBinding> existingAcls) {
+        boolean unreadable = policy != AclPolicy.NO_AUTHORIZER;
+        Map<AclBinding, ImportedAcl> importedAcls = getImportedAcls();
+        Set<AclBinding> expectedAcls = findExpectedAcls(exports, importedAcls).keySet();
         Predicate<String> hasAcl = createTopicMatcher(expectedAcls.stream());
-        Predicate<String> hasNewDenial =
-                createTopicMatcher(expectedAcls.stream().filter(acl -> isDenial(acl) && !importedAcls.contains(acl)));
+        Predicate<String> hasNewDenial = createTopicMatcher(
+                expectedAcls.stream().filter(acl -> isDenial(acl) && !importedAcls.containsKey(acl)));
         return new Result(
                 Optional.empty(),
                 unreadable,
-                origin -> wasLackingAcls(origin, exports)
-                        || (unreadable && hasCopy(origin) ? hasNewDenial : hasAcl).test(getCopyName(origin)));
+                origin -> (unreadable && wasLackingAcls(origin))
+                        || (unreadable && hasCopy(origin) ? hasNewDenial : hasAcl).test(getCopyName(origin)),
+                policy,
+                existingAcls);
     }
 
-    private static boolean hasUnknownAcls(OriginTopic origin, Map<String, SiteExports> exports) {
-        SiteExports originExports = exports.get(origin.site());
-        return originExports == null || originExports.aclsUnreadable();
-    }
-
-    /** Returns the stored decision. No new copy is created while its origin cannot read its ACLs. */
-    private boolean wasLackingAcls(OriginTopic origin, Map<String, SiteExports> exports) {
+    private boolean wasLackingAcls(OriginTopic origin) {
         Copy stored = context.store().getState().getCopy(getCopyName(origin));
-        return (stored != null && stored.topic().aclsMissing())
-                || (!hasCopy(origin)
-                        && exports.getOrDefault(origin.site(), SiteExports.EMPTY)
-                                .aclsUnreadable());
+        return stored != null && stored.topic().aclsMissing();
     }
 
     private boolean hasCopy(OriginTopic origin) {
@@ -307,12 +374,21 @@ final class AclReconciler {
         context.store().getCatalog().get().remoteTopics().values().stream()
                 .filter(copy -> copy.origin().site().equals(site))
                 .forEach(copy -> topicNames.add(copy.origin().name()));
-        return exports.acls().stream().filter(AclMapping::isExported).flatMap(acl -> {
-            boolean mirrored = AclMapping.matchesMirroredName(
-                    acl.pattern(), topicNames, context.config().get().groups());
-            return AclMapping.mapToTarget(site, acl).stream()
-                    .filter(mapped -> mirrored || (isDenial(mapped) && importedAcls.contains(mapped)));
-        });
+        boolean syncEnabled = isSyncEnabled();
+        if (!syncEnabled) {
+            topicNames.removeIf(context.config().get().replication()::isAclExempt);
+        }
+        return exports.acls().stream()
+                .filter(acl -> AclMapping.isExported(acl) && (syncEnabled || isTopicDenial(acl)))
+                .flatMap(acl -> {
+                    boolean mirrored = (syncEnabled || !topicNames.isEmpty())
+                            && AclMapping.matchesMirroredName(
+                                    acl.pattern(),
+                                    topicNames,
+                                    context.config().get().groups());
+                    return AclMapping.mapToTarget(site, acl).stream()
+                            .filter(mapped -> mirrored || (isDenial(mapped) && importedAcls.contains(mapped)));
+                });
     }
 
     /** Returns whether the absence of {@code entry} from {@code exports} proves its deletion. */
@@ -327,6 +403,10 @@ final class AclReconciler {
         // A group has the same name at every site, so several can have the same denial.
         return originExports.aclsUnfiltered()
                 && entry.otherSites().stream().noneMatch(site -> mayStillHaveAcl(entry, site, exports));
+    }
+
+    private static boolean isTopicDenial(AclBinding acl) {
+        return isDenial(acl) && acl.pattern().resourceType() == ResourceType.TOPIC;
     }
 
     private static boolean isDenial(AclBinding acl) {
@@ -357,7 +437,8 @@ final class AclReconciler {
                         context.site(),
                         aclOperation + " of the cluster's ACLs failed: "
                                 + failure.getClass().getSimpleName() + ".",
-                        "Configure an authorizer and grant the workers " + aclOperation
-                                + " on the cluster, or turn off replication.sync-acls.");
+                        (failure instanceof SecurityDisabledException ? "Configure an authorizer and grant" : "Grant")
+                                + " the workers " + aclOperation + " on the cluster"
+                                + (isSyncEnabled() ? ", or turn off replication.sync-acls." : "."));
     }
 }

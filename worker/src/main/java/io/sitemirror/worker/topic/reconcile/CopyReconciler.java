@@ -2,6 +2,7 @@ package io.sitemirror.worker.topic.reconcile;
 
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.worker.config.MirrorConfig;
+import io.sitemirror.worker.status.Problem;
 import io.sitemirror.worker.topic.CopyHistory;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
@@ -19,10 +20,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.InterruptException;
@@ -63,11 +64,11 @@ final class CopyReconciler {
     }
 
     /** Runs one cycle. The stored origin topics stand in for a site that is absent from {@code exports}. */
-    void reconcileCopies(Map<String, SiteExports> exports, Predicate<OriginTopic> lacksAcls) {
+    void reconcileCopies(Map<String, SiteExports> exports, Function<OriginTopic, Optional<Problem>> findRefusal) {
         context.store().synchronizeAdoptions();
         Map<String, ExpectedCopy> expectedCopies =
                 getExpectedCopies(context.store().getState(), exports);
-        Set<String> unprotectedNames = findUnprotectedCopies(expectedCopies, lacksAcls);
+        Set<String> unprotectedNames = findUnprotectedCopies(expectedCopies, findRefusal);
         Set<String> deferredNames = new HashSet<>(adoptCopies(expectedCopies));
         deferredNames.addAll(unprotectedNames);
         CatalogState state = context.store().getState();
@@ -110,21 +111,16 @@ final class CopyReconciler {
         createInBatches(missingCopies);
     }
 
-    /** Reports and returns the names of the copies that must wait for their ACLs. */
+    /** Reports and returns the names of the copies that may receive no records. */
     private Set<String> findUnprotectedCopies(
-            Map<String, ExpectedCopy> expectedCopies, Predicate<OriginTopic> lacksAcls) {
+            Map<String, ExpectedCopy> expectedCopies, Function<OriginTopic, Optional<Problem>> findRefusal) {
         Set<String> names = new HashSet<>();
         expectedCopies.forEach((name, expected) -> {
-            if (expected.exported() && lacksAcls.test(expected.origin())) {
-                names.add(name);
-                context.problems()
-                        .report(
-                                "copy_awaits_acls",
-                                name,
-                                "No record is copied to site " + context.site()
-                                        + ", because the ACLs that restrict the origin are not imported.",
-                                "Resolve acl_sync_failed at site " + context.site() + " or "
-                                        + expected.origin().site() + ", or turn off replication.sync-acls.");
+            if (expected.exported()) {
+                findRefusal.apply(expected.origin()).ifPresent(problem -> {
+                    names.add(name);
+                    context.problems().report(problem.kind(), problem.subject(), problem.cause(), problem.fix());
+                });
             }
         });
         return names;

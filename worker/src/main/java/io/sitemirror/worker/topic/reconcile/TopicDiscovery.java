@@ -3,6 +3,7 @@ package io.sitemirror.worker.topic.reconcile;
 import io.sitemirror.worker.kafka.metadata.TopicLister.ListedTopic;
 import io.sitemirror.worker.topic.CopyConfigs;
 import io.sitemirror.worker.topic.OriginTopic;
+import io.sitemirror.worker.topic.PrivateTopics;
 import io.sitemirror.worker.topic.TopicCatalog;
 import io.sitemirror.worker.topic.TopicNames;
 import io.sitemirror.worker.topic.TopicNames.Exclusion;
@@ -59,6 +60,7 @@ final class TopicDiscovery {
         Map<String, ListedTopic> topics = new HashMap<>(listing);
         List<Local> deletions = mergeStoredTopics(state, topics);
         Map<String, Uuid> exportableIds = new HashMap<>();
+        Map<String, String> privateTopics = findPrivateTopics(topics);
         for (ListedTopic topic : topics.values()) {
             if (state.getCopy(topic.name()) == null) {
                 findExclusion(topic.name())
@@ -67,6 +69,11 @@ final class TopicDiscovery {
                                 () -> exportableIds.put(topic.name(), topic.topicId()));
             }
         }
+        privateTopics.forEach((name, reason) -> {
+            if (exportableIds.remove(name) != null) {
+                reportPrivateTopic(name, reason);
+            }
+        });
         configCache.refreshConfigs(exportableIds);
         Map<Uuid, ConfigChange> changes = new HashMap<>();
         IdentityHashMap<Map<String, String>, Map<String, String>> exportedConfigs = new IdentityHashMap<>();
@@ -80,7 +87,9 @@ final class TopicDiscovery {
                 partitionCount = Math.max(partitionCount, stored.partitionCount());
                 configs = selectConfirmedConfigs(stored, configs, listingNanos, changes);
             }
-            if (isUnknownCopy(topic, stored)) {
+            if (privateTopics.containsKey(topic.name())) {
+                configs = Map.of();
+            } else if (isUnknownCopy(topic, stored)) {
                 configs = Map.of();
                 reportUnknownCopy(topic.name());
             }
@@ -95,10 +104,12 @@ final class TopicDiscovery {
     List<OriginTopic> findUnexportedTopics(Map<String, ListedTopic> listing) {
         CatalogState state = context.store().getState();
         TopicCatalog catalog = context.store().getCatalog().get();
+        Map<String, String> privateTopics = findPrivateTopics(listing);
         return listing.values().stream()
                 .filter(topic -> !isExported(catalog, topic.name(), topic.topicId(), topic.partitionCount())
                         && state.getCopy(topic.name()) == null
                         && findExclusion(topic.name()).isEmpty()
+                        && !privateTopics.containsKey(topic.name())
                         && !isUnknownCopy(topic, state.getLocal(topic.name())))
                 .map(topic -> new OriginTopic(
                         context.site(), topic.name(), topic.topicId(), topic.partitionCount(), Map.of()))
@@ -119,6 +130,19 @@ final class TopicDiscovery {
         return !wasExported
                 && topic.name().contains(".")
                 && CopyConfigs.isCopyConfig(configCache.getConfigs(topic.name()));
+    }
+
+    private Map<String, String> findPrivateTopics(Map<String, ListedTopic> topics) {
+        return PrivateTopics.findPrivateTopics(context.config().get().topics(), topics.values());
+    }
+
+    private void reportPrivateTopic(String name, String reason) {
+        context.problems()
+                .report(
+                        "topic_not_mirrored",
+                        name,
+                        "The topic of site " + context.site() + " is not mirrored, because " + reason + ".",
+                        "Add it to topics.exclude. To mirror it, add its exact name to topics.include.");
     }
 
     private void reportUnknownCopy(String name) {
@@ -167,7 +191,9 @@ final class TopicDiscovery {
             long firstNanos = firstMissNanos.getOrDefault(stored.topicId(), nowNanos);
             missNanos.put(stored.topicId(), firstNanos);
             if (nowNanos - firstNanos < CONFIRMATION_DELAY_NANOS || hiddenNames.contains(stored.name())) {
-                topics.put(stored.name(), new ListedTopic(stored.name(), stored.topicId(), stored.partitionCount()));
+                topics.put(
+                        stored.name(),
+                        new ListedTopic(stored.name(), stored.topicId(), stored.partitionCount(), false));
             } else if (topics.containsKey(stored.name())) {
                 LOG.info("Topic {} was recreated; its ID was {}", stored.name(), stored.topicId());
             } else {

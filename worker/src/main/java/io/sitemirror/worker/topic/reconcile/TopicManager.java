@@ -13,6 +13,7 @@ import io.sitemirror.worker.link.Transport;
 import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.status.ProblemRegistry;
+import io.sitemirror.worker.topic.AclPolicy;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
 import io.sitemirror.worker.topic.admin.BackgroundThread;
@@ -33,6 +34,7 @@ import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.acl.AclBinding;
@@ -60,6 +62,8 @@ public final class TopicManager implements AutoCloseable {
     private final TopicDiscovery discovery;
     private final CopyReconciler copyReconciler;
     private final AclReconciler aclReconciler;
+    private final CopyAdmission admission;
+    private final HiddenTopicMonitor hiddenTopics;
     private final List<Cancellable> observers = new ArrayList<>();
     private final RecordSizeSampler recordSizes;
     private final PurgeMonitor purges;
@@ -88,8 +92,11 @@ public final class TopicManager implements AutoCloseable {
         publisher = new ExportPublisher(relayTransport, eventLoop);
         subscriptions = new ExportSubscriptions(relayTransport, eventLoop, cycleRequests::release);
         discovery = new TopicDiscovery(context);
+        hiddenTopics = new HiddenTopicMonitor(context, admin);
         copyReconciler = new CopyReconciler(context, adopter);
-        aclReconciler = new AclReconciler(context, admin);
+        ClusterSettingsCache settings = new ClusterSettingsCache(admin, context.nanoClock());
+        aclReconciler = new AclReconciler(context, admin, settings);
+        admission = new CopyAdmission(context, settings, aclReconciler::findWorkerPrincipal);
         recordSizes = new RecordSizeSampler(context);
         purges = new PurgeMonitor(context);
     }
@@ -169,7 +176,8 @@ public final class TopicManager implements AutoCloseable {
                                 .filter(topic -> config.hasFlow(context.site(), target, topic.name())
                                         && !TopicDiscovery.isExported(
                                                 catalog, topic.name(), topic.topicId(), topic.partitionCount()))
-                                .toList());
+                                .toList(),
+                        exports.aclPolicy());
             });
         }
     }
@@ -209,12 +217,12 @@ public final class TopicManager implements AutoCloseable {
         cycleIntervalMs = Math.max(
                 MIN_CYCLE_INTERVAL_MS, Math.min(MAX_CYCLE_INTERVAL_MS, partitionCount / LISTED_PARTITIONS_PER_MS));
         // Each later step can fail or block, while the other sites must not count themselves as complete.
-        setUnexportedTopics(discovery.findUnexportedTopics(listing));
+        setUnexportedTopics(
+                Stream.concat(discovery.findUnexportedTopics(listing).stream(), reportHiddenTopics(listing).stream())
+                        .toList());
         Map<String, SiteExports> exports = subscriptions.getExports();
         // ACLs come first, so that a topic is neither exported nor copied before its denials.
-        AclReconciler.Result aclResult = context.config().get().replication().syncAcls()
-                ? aclReconciler.reconcileAcls(exports)
-                : AclReconciler.Result.DISABLED;
+        AclReconciler.Result aclResult = aclReconciler.reconcileAcls(exports);
         Optional<Set<AclBinding>> acls = aclResult.exportedAcls();
         setLeaderExports(new SiteExports(
                 Map.of(),
@@ -228,12 +236,20 @@ public final class TopicManager implements AutoCloseable {
                         context.store().getCatalog().get().exportedTopics().values()),
                 acls.map(listed -> DenialHistory.updateVersions(context.store(), listed))
                         .orElse(List.of()),
-                List.of()));
+                List.of(),
+                aclResult.policy()));
         discovery.applyListing(listing);
         if (isLeader()) {
-            copyReconciler.reconcileCopies(exports, aclResult.lacksAcls());
+            copyReconciler.reconcileCopies(exports, admission.createRefusalLookup(exports, aclResult));
             measureSizes();
         }
+    }
+
+    private List<OriginTopic> reportHiddenTopics(Map<String, ListedTopic> listing) {
+        SiteExports previous = leaderExports;
+        return previous != null && previous.aclPolicy() == AclPolicy.NO_AUTHORIZER
+                ? List.of()
+                : hiddenTopics.reportHiddenTopics(listing);
     }
 
     private void measureSizes() {

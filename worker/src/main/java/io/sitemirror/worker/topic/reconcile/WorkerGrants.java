@@ -2,6 +2,7 @@ package io.sitemirror.worker.topic.reconcile;
 
 import io.sitemirror.worker.coordination.GroupMembership;
 import io.sitemirror.worker.kafka.group.GroupRecord;
+import io.sitemirror.worker.topic.TopicAccess;
 import io.sitemirror.worker.topic.catalog.CatalogEntry.ImportedAcl;
 import io.sitemirror.worker.topic.catalog.CatalogLog;
 import java.util.ArrayList;
@@ -11,7 +12,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.apache.kafka.common.acl.AccessControlEntry;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclOperation;
@@ -95,7 +95,9 @@ final class WorkerGrants {
         return grants;
     }
 
-    private @Nullable String findPrincipal() {
+    /** Returns null if the principal is anonymous or unknown. */
+    @Nullable
+    String findPrincipal() {
         if (!lookedUp) {
             try {
                 // A grant to the anonymous principal would open the resource to every unauthenticated client.
@@ -113,11 +115,6 @@ final class WorkerGrants {
 
     /** Returns whether one of {@code patterns} matches every resource that {@code pattern} does. */
     static boolean isCovered(ResourcePattern pattern, Set<ResourcePattern> patterns) {
-        ResourceType type = pattern.resourceType();
-        return patterns.contains(pattern)
-                || patterns.contains(new ResourcePattern(type, ResourcePattern.WILDCARD_RESOURCE, PatternType.LITERAL))
-                || IntStream.rangeClosed(1, pattern.name().length())
-                        .anyMatch(length -> patterns.contains(
-                                new ResourcePattern(type, pattern.name().substring(0, length), PatternType.PREFIXED)));
+        return TopicAccess.listCoveringPatterns(pattern).anyMatch(patterns::contains);
     }
 }

@@ -8,6 +8,7 @@ import io.sitemirror.worker.coordination.WorkerInfo;
 import io.sitemirror.worker.testing.ManualScheduler;
 import io.sitemirror.worker.testing.SimulatedNetwork;
 import io.sitemirror.worker.testing.TestTopics;
+import io.sitemirror.worker.topic.AclPolicy;
 import io.sitemirror.worker.topic.OriginTopic;
 import java.io.IOException;
 import java.time.Duration;
@@ -83,7 +84,8 @@ class ExportProtocolTest {
                 true,
                 Set.of("topic-1"),
                 List.of(-1L, 2L),
-                List.of(new OriginTopic("north", "unexported", new Uuid(7, 7), 3, Map.of()))));
+                List.of(new OriginTopic("north", "unexported", new Uuid(7, 7), 3, Map.of())),
+                AclPolicy.ALLOW_BY_DEFAULT));
         publishAndVerify(exports);
     }
 

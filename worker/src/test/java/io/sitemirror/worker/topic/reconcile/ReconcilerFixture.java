@@ -57,7 +57,8 @@ final class ReconcilerFixture implements AutoCloseable {
             Map.entry("log.message.timestamp.type", "LogAppendTime"),
             Map.entry("log.message.timestamp.before.max.ms", "60000"));
 
-    final ObservableValue<MirrorConfig> config = new ObservableValue<>(TestConfigs.createThreeSites(""));
+    final ObservableValue<MirrorConfig> config =
+            new ObservableValue<>(TestConfigs.createThreeSites("replication: {sync-acls: true}"));
     final ProblemRegistry problems = new ProblemRegistry();
     final Map<String, SiteExports> exports = new HashMap<>();
     final EmbeddedKafka kafka = new EmbeddedKafka(1, BROKER_CONFIGS);
@@ -80,6 +81,8 @@ final class ReconcilerFixture implements AutoCloseable {
                             groupId -> groupId, groupId -> unmatchedTopicsByGroup.getOrDefault(groupId, Set.of()))),
             () -> System.nanoTime() + clockOffset.toNanos());
     private final TopicDiscovery discovery = new TopicDiscovery(context);
+    private final ClusterSettingsCache settings = new ClusterSettingsCache(admin, context.nanoClock());
+    private final CopyAdmission admission = new CopyAdmission(context, settings, () -> "User:worker");
     private CopyReconciler copyReconciler = createCopyReconciler();
     Set<String> unlistedTopics = Set.of();
     Set<AclBinding> exportedAcls = Set.of();
@@ -103,14 +106,14 @@ final class ReconcilerFixture implements AutoCloseable {
                     AclReconciler.Result acls = reconcileAcls();
                     exportedAcls = acls.exportedAcls().orElseThrow();
                     discovery.applyListing(listing);
-                    copyReconciler.reconcileCopies(exports, acls.lacksAcls());
+                    copyReconciler.reconcileCopies(exports, admission.createRefusalLookup(exports, acls));
                     context.problems().finishCycle();
                     assertions.run();
                 });
     }
 
     AclReconciler.Result reconcileAcls() {
-        return new AclReconciler(context, admin).reconcileAcls(exports);
+        return new AclReconciler(context, admin, settings).reconcileAcls(exports);
     }
 
     /** Runs the ACL step of another leader, which has {@code otherStore}. */
@@ -123,12 +126,17 @@ final class ReconcilerFixture implements AutoCloseable {
                 context.problems(),
                 context.groupSubscriptions(),
                 context.nanoClock());
-        return new AclReconciler(otherContext, admin).reconcileAcls(exports);
+        return new AclReconciler(otherContext, admin, settings).reconcileAcls(exports);
     }
 
     List<OriginTopic> findUnexportedTopics() {
         return discovery.findUnexportedTopics(
                 new TopicLister(eventLoop).listTopics().join());
+    }
+
+    List<OriginTopic> reportHiddenTopics() {
+        return new HiddenTopicMonitor(context, admin)
+                .reportHiddenTopics(new TopicLister(eventLoop).listTopics().join());
     }
 
     TopicCatalog getCatalog() {

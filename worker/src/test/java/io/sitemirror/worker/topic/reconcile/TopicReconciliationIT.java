@@ -19,6 +19,7 @@ import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.status.Problem;
 import io.sitemirror.worker.status.ProblemRegistry;
 import io.sitemirror.worker.testing.TestConfigs;
+import io.sitemirror.worker.topic.AclPolicy;
 import io.sitemirror.worker.topic.AdoptedPrefix;
 import io.sitemirror.worker.topic.CopyConfigs;
 import io.sitemirror.worker.topic.CopyInputs;
@@ -302,7 +303,8 @@ class TopicReconciliationIT {
                         false,
                         Set.of(name),
                         List.of(),
-                        List.of()));
+                        List.of(),
+                        AclPolicy.UNKNOWN));
         waitForConfigs(copy, Map.of("retention.ms", "999999999999999"));
         waitForProblem(copy, "no application purges");
         harbor.deleteRecordsBefore(copy, 1);
@@ -342,6 +344,7 @@ class TopicReconciliationIT {
         waitForProblem("north.tiered", "Only the origin has tiered storage");
 
         harbor.config.set(TestConfigs.createThreeSites("""
+                replication: {sync-acls: true}
                 topics:
                   overrides:
                     - {pattern: tiered, sites: [east], configs: {retention.ms: 1}}
@@ -832,7 +835,8 @@ class TopicReconciliationIT {
                         false,
                         Set.of(),
                         List.of(),
-                        List.of()));
+                        List.of(),
+                        AclPolicy.UNKNOWN));
     }
 
     @Test
@@ -869,7 +873,8 @@ class TopicReconciliationIT {
                         false,
                         Set.of(),
                         versions,
-                        List.of()));
+                        List.of(),
+                        AclPolicy.UNKNOWN));
     }
 
     @Test
@@ -981,8 +986,11 @@ class TopicReconciliationIT {
                     Admin.class.getClassLoader(), new Class<?>[] {Admin.class}, (proxy, method, arguments) -> {
                         throw failure;
                     });
-            AclReconciler.Result result =
-                    new AclReconciler(harbor.createContextWithManualClock(), failingAdmin).reconcileAcls(exports);
+            AclReconciler.Result result = new AclReconciler(
+                            harbor.createContextWithManualClock(),
+                            failingAdmin,
+                            new ClusterSettingsCache(failingAdmin, System::nanoTime))
+                    .reconcileAcls(exports);
 
             assertThat(result.lacksAcls().test(topics.get("granted")))
                     .isEqualTo(failure instanceof SecurityDisabledException);
@@ -999,7 +1007,18 @@ class TopicReconciliationIT {
                 "after-failure", new OriginTopic("north", "after-failure", getOriginId("after-failure"), 1, Map.of()));
         harbor.exports.put(
                 "north",
-                new SiteExports(topics, Set.of(), false, false, Map.of(), "", true, Set.of(), List.of(), List.of()));
+                new SiteExports(
+                        topics,
+                        Set.of(),
+                        false,
+                        false,
+                        Map.of(),
+                        "",
+                        true,
+                        Set.of(),
+                        List.of(),
+                        List.of(),
+                        AclPolicy.UNKNOWN));
         harbor.runCyclesUntil(() -> {});
         assertThat(harbor.getCatalog().remoteTopics()).doesNotContainKey("north.after-failure");
         assertThat(getCopy("north.before-failure").aclsMissing()).isFalse();
@@ -1017,10 +1036,11 @@ class TopicReconciliationIT {
         harbor.runCyclesUntil(
                 () -> assertThat(harbor.getCatalog().exportedTopics()).containsKey("visible"));
 
-        expectFailure(
-                "hidden-topic-not-reported",
-                "problems",
-                () -> assertThat(harbor.findProblems("hidden")).as("problems").isNotEmpty());
+        assertThat(harbor.reportHiddenTopics())
+                .extracting(OriginTopic::name)
+                .contains("hidden")
+                .doesNotContain("visible");
+        assertThat(harbor.findProblems("hidden")).extracting(Problem::kind).containsExactly("topic_hidden");
     }
 
     @Test

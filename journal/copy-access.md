@@ -1,0 +1,37 @@
+# A copy is no more readable than its origin
+
+**Problem.** With default settings, a principal that North denied read 100 of 100 records of the copy at East, which allowed it `*`. The default filter also copied `connect-configs`, with its passwords, and every unknown `__` topic.
+
+## ACLs
+
+| Option | Result |
+|---|---|
+| Turn `sync-acls` on by default | It needs Alter on the cluster, which no documented deployment has, and it grants access. It also leaves an origin's allow list open to a wildcard grant at the target. |
+| Import only denials | The same gap for allow lists. In a cluster that allows everyone by default, a copy's first denial locks out all other principals. |
+| Derive a denial for each principal that the origin does not allow | Rejected without a trial. A rebuilt origin has no grants yet, so its targets would deny the consumers that have just failed over to them. An upgrade would do the same where principals differ by site. |
+| Compare, and withhold (chosen) | `TopicAccess` evaluates both clusters' ACLs for each principal and host that either names, and for all others. It needs only Describe on the cluster, and creates no ACL that an operator did not write. |
+
+A withheld topic is not protected against the loss of its site, so the origin's own denials are also imported where the workers may do so and nobody else is affected. That protects the records that a copy already has, which a pause does not.
+
+The origin sends its policy for topics without ACLs. Brokers return `allow.everyone.if.no.acl.found` with a null value, but only if it is set. Absent means false; otherwise the workers describe a name that no ACL matches.
+
+A timeout of `DescribeAcls` fails the whole cycle. Formerly it counted as unreadable ACLs, which every site would now announce during each broker failure.
+
+**What remains.**
+
+- Superusers, and rules outside Kafka's ACLs, are invisible.
+- For workers that are superusers, an explicit `false` looks like `true`. At a target that withholds too much. At an origin, a topic without any ACL counts as public.
+- A grant or denial that is added later takes one cycle to pause the copy, and without Alter the copied records stay readable. The problem names them.
+- Existing copies continue while their origin may not describe its ACLs, so that an upgrade does not stop such a deployment.
+- An origin of `023d4171` reports no policy, so its topics are copied as before.
+
+## Internal topics
+
+Connect's topic names are free. Reading the first records would identify them, but Connect creates them empty, and a copy must exist before its first record. The name decides instead, and the result is a visible problem, because it is a guess.
+Connect creates the config topic last, so the rule that needs all three names holds before any password is written.
+
+## Broker timeouts
+
+The same admission pauses all copies while `producer.id.expiration.ms` is below `connections.max.idle.ms`, or that is above an hour. Both let a paused worker's batch outlast its fence (`ExpirationTest`).
+
+**Tests.** `CopyAdmissionIT`, `TopicAccessTest`, `PrivateTopicsTest`.

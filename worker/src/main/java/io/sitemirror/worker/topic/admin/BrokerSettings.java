@@ -1,0 +1,124 @@
+package io.sitemirror.worker.topic.admin;
+
+import io.sitemirror.worker.kafka.produce.BrokerTimeouts;
+import io.sitemirror.worker.topic.AclPolicy;
+import io.sitemirror.worker.topic.TopicAccess;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.DescribeClusterOptions;
+import org.apache.kafka.clients.admin.DescribeConfigsOptions;
+import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+
+/**
+ * The settings of a cluster's live brokers that decide whether copying to it is safe.
+ *
+ * @param configs one per broker that has answered; empty without DescribeConfigs on the cluster
+ */
+public record BrokerSettings(List<Config> configs) {
+    public static final String TIMEOUTS_FIX =
+            "Set connections.max.idle.ms to at most 3600000 and producer.id.expiration.ms above it, as Kafka's defaults are. To accept such duplicates, set replication.allow-unsafe-timeouts.";
+
+    private static final String ALLOW_BY_DEFAULT_KEY = "allow.everyone.if.no.acl.found";
+    private static final long MAX_IDLE_TIMEOUT_MS = Duration.ofHours(1).toMillis();
+
+    /** Throws {@link RetriableException} if no broker answers. */
+    public static BrokerSettings readSettings(Admin admin) {
+        List<ConfigResource> brokers = TopicAdmin.getResult(
+                        admin.describeCluster(new DescribeClusterOptions().timeoutMs(TopicAdmin.DESCRIBE_TIMEOUT_MS))
+                                .nodes())
+                .stream()
+                .map(broker -> new ConfigResource(ConfigResource.Type.BROKER, broker.idString()))
+                .toList();
+        List<Config> configs = new ArrayList<>();
+        RetriableException failure = null;
+        for (KafkaFuture<Config> result : admin.describeConfigs(
+                        brokers, new DescribeConfigsOptions().timeoutMs(TopicAdmin.DESCRIBE_TIMEOUT_MS))
+                .values()
+                .values()) {
+            try {
+                configs.add(TopicAdmin.getResult(result));
+            } catch (RetriableException e) {
+                failure = e;
+            } catch (ApiException e) {
+                return new BrokerSettings(List.of());
+            }
+        }
+        if (configs.isEmpty() && failure != null) {
+            throw failure;
+        }
+        return new BrokerSettings(List.copyOf(configs));
+    }
+
+    /**
+     * Returns the policy of a cluster that has an authorizer and {@code acls}. Brokers disclose that the setting is
+     * present, but not its value, so this describes a topic that no ACL matches. A superuser passes that test too.
+     */
+    public AclPolicy findAclPolicy(Admin admin, Set<AclBinding> acls) {
+        if (!configs.isEmpty() && configs.stream().allMatch(config -> config.get(ALLOW_BY_DEFAULT_KEY) == null)) {
+            return AclPolicy.DENY_BY_DEFAULT;
+        }
+        TopicAccess access = new TopicAccess(AclPolicy.DENY_BY_DEFAULT, acls);
+        return Stream.of("", "-", "0", "Z")
+                        .map(prefix -> prefix + "sitemirror-acl-probe")
+                        .filter(name -> !access.hasAcls(name))
+                        .limit(1)
+                        .allMatch(name -> isDescribable(admin, name))
+                ? AclPolicy.ALLOW_BY_DEFAULT
+                : AclPolicy.DENY_BY_DEFAULT;
+    }
+
+    /** Returns why the batch of a paused worker can outlast its fence, if it can. */
+    public Optional<String> findUnsafeTimeouts() {
+        long idleTimeoutMs = listValues(BrokerTimeouts.IDLE_TIMEOUT_KEY)
+                .map(value -> value < 0 ? Long.MAX_VALUE : value)
+                .max()
+                .orElse(0);
+        long expirationMs =
+                listValues(BrokerTimeouts.PRODUCER_EXPIRATION_KEY).min().orElse(Long.MAX_VALUE);
+        String consequence = ", so a paused worker can write a batch twice.";
+        if (idleTimeoutMs > MAX_IDLE_TIMEOUT_MS) {
+            return Optional.of("A broker's connections.max.idle.ms is "
+                    + (idleTimeoutMs == Long.MAX_VALUE ? "unlimited" : idleTimeoutMs) + ", which exceeds "
+                    + MAX_IDLE_TIMEOUT_MS + consequence);
+        }
+        return expirationMs < idleTimeoutMs
+                ? Optional.of("A broker's producer.id.expiration.ms of " + expirationMs
+                        + " is below the connections.max.idle.ms of " + idleTimeoutMs + consequence)
+                : Optional.empty();
+    }
+
+    private LongStream listValues(String key) {
+        return configs.stream()
+                .map(config -> config.get(key))
+                .filter(Objects::nonNull)
+                .map(ConfigEntry::value)
+                .filter(Objects::nonNull)
+                .mapToLong(value -> Long.parseLong(value.strip()));
+    }
+
+    private static boolean isDescribable(Admin admin, String topic) {
+        try {
+            TopicAdmin.getResult(TopicAdmin.describeTopic(admin, topic));
+            return true;
+        } catch (UnknownTopicOrPartitionException e) {
+            return true;
+        } catch (AuthorizationException e) {
+            return false;
+        }
+    }
+}

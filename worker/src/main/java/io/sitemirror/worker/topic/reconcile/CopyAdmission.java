@@ -1,0 +1,170 @@
+package io.sitemirror.worker.topic.reconcile;
+
+import io.sitemirror.client.OriginPartition;
+import io.sitemirror.worker.config.ReplicationConfig;
+import io.sitemirror.worker.status.Problem;
+import io.sitemirror.worker.topic.AclPolicy;
+import io.sitemirror.worker.topic.OriginTopic;
+import io.sitemirror.worker.topic.TopicAccess;
+import io.sitemirror.worker.topic.admin.BrokerSettings;
+import io.sitemirror.worker.topic.catalog.CatalogEntry;
+import io.sitemirror.worker.topic.export.SiteExports;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Decides which copies receive no records, because the local cluster would disclose or duplicate them. */
+final class CopyAdmission {
+    private static final int MAX_LISTED_PRINCIPALS = 5;
+    private static final String EXEMPTION =
+            " If this site's own ACLs should govern the copy, list the topic in replication.acl-exempt-topics.";
+    private static final TopicAccess OPEN_ACCESS = new TopicAccess(AclPolicy.NO_AUTHORIZER, Set.of());
+
+    /** The comparisons with one origin's ACLs, by topic name at the origin. */
+    private record Comparison(TopicAccess originAccess, Map<String, Set<String>> additionalReaders) {}
+
+    private final Map<String, Comparison> comparisons = new HashMap<>();
+    private final ReconcilerContext context;
+    private final ClusterSettingsCache settings;
+    private final Supplier<@Nullable String> workerPrincipal;
+
+    /** Without the local ACLs, any principal may be able to read a copy. */
+    private TopicAccess localAccess = OPEN_ACCESS;
+
+    CopyAdmission(
+            ReconcilerContext context, ClusterSettingsCache settings, Supplier<@Nullable String> workerPrincipal) {
+        this.context = context;
+        this.settings = settings;
+        this.workerPrincipal = workerPrincipal;
+    }
+
+    /** Returns, for one cycle, the function that finds why an origin topic is withheld. */
+    Function<OriginTopic, Optional<Problem>> createRefusalLookup(
+            Map<String, SiteExports> exports, AclReconciler.Result acls) {
+        Optional<Problem> unsafeTimeouts = context.config().get().replication().allowUnsafeTimeouts()
+                ? Optional.empty()
+                : settings.getBrokerSettings()
+                        .findUnsafeTimeouts()
+                        .map(cause -> new Problem(
+                                "unsafe_broker_timeouts",
+                                context.site(),
+                                "No record is copied to this site. " + cause,
+                                BrokerSettings.TIMEOUTS_FIX));
+        AclPolicy policy = acls.policy() == AclPolicy.UNKNOWN ? AclPolicy.NO_AUTHORIZER : acls.policy();
+        if (!localAccess.hasSameRules(policy, acls.localAcls())) {
+            localAccess = new TopicAccess(policy, acls.localAcls());
+            comparisons.clear();
+        }
+        comparisons.entrySet().removeIf(entry -> {
+            SiteExports current = exports.get(entry.getKey());
+            return current == null
+                    || !entry.getValue().originAccess().hasSameRules(current.aclPolicy(), current.acls());
+        });
+        comparisons.forEach((site, comparison) -> comparison
+                .additionalReaders()
+                .keySet()
+                .retainAll(
+                        exports.getOrDefault(site, SiteExports.EMPTY).topics().keySet()));
+        return origin -> unsafeTimeouts.or(() -> findAclRefusal(origin, exports, acls));
+    }
+
+    private Optional<Problem> findAclRefusal(
+            OriginTopic origin, Map<String, SiteExports> exports, AclReconciler.Result acls) {
+        ReplicationConfig config = context.config().get().replication();
+        if (config.isAclExempt(origin.name())) {
+            return Optional.empty();
+        }
+        SiteExports originExports = exports.get(origin.site());
+        if (originExports == null || originExports.aclsUnreadable()) {
+            return wasWithheld(origin, originExports != null)
+                    ? Optional.of(createProblem(
+                            origin,
+                            "the ACLs of site " + origin.site() + " are unknown.",
+                            "Restore the link, or resolve acl_sync_failed at site " + origin.site() + "."))
+                    : Optional.empty();
+        }
+        if (config.syncAcls() && acls.lacksAcls().test(origin)) {
+            return Optional.of(createProblem(
+                    origin,
+                    "the ACLs that restrict the origin are not imported.",
+                    "Resolve acl_sync_failed at site " + context.site() + "."));
+        }
+        // An earlier release reports no policy.
+        if (originExports.aclPolicy() == AclPolicy.UNKNOWN || originExports.aclPolicy() == AclPolicy.NO_AUTHORIZER) {
+            return Optional.empty();
+        }
+        Comparison comparison = comparisons.computeIfAbsent(
+                origin.site(),
+                site -> new Comparison(
+                        new TopicAccess(originExports.aclPolicy(), originExports.acls()), new HashMap<>()));
+        Set<String> readers = comparison
+                .additionalReaders()
+                .computeIfAbsent(origin.name(), name -> findAdditionalReaders(origin, comparison.originAccess()));
+        return readers.isEmpty() ? Optional.empty() : Optional.of(describeDisclosure(origin, readers, acls.policy()));
+    }
+
+    private Set<String> findAdditionalReaders(OriginTopic origin, TopicAccess originAccess) {
+        Set<String> readers = localAccess.findAdditionalReaders(getCopyName(origin), originAccess, origin.name());
+        if (!readers.isEmpty()) {
+            // The workers have the records in any case, and their principal can differ between sites.
+            Optional.ofNullable(workerPrincipal.get()).ifPresent(readers::remove);
+        }
+        return readers;
+    }
+
+    private Problem describeDisclosure(OriginTopic origin, Set<String> readers, AclPolicy policy) {
+        String restriction = "site " + origin.site() + " restricts the topic, and ";
+        if (policy == AclPolicy.UNKNOWN) {
+            return createProblem(
+                    origin,
+                    restriction + "the local ACLs are unknown.",
+                    "Resolve acl_sync_failed at site " + context.site() + ".");
+        }
+        if (policy == AclPolicy.NO_AUTHORIZER) {
+            return createProblem(
+                    origin,
+                    restriction + "the local cluster has no authorizer.",
+                    "Configure an authorizer, or exclude the topic.");
+        }
+        if (!localAccess.hasAcls(getCopyName(origin))) {
+            return createProblem(
+                    origin,
+                    restriction + "no local ACL keeps allow.everyone.if.no.acl.found from applying to the copy.",
+                    "Grant the workers and the copy's consumers their ACLs on it, or set replication.sync-acls.");
+        }
+        String names = readers.stream().limit(MAX_LISTED_PRINCIPALS).collect(Collectors.joining(", "))
+                + (readers.size() > MAX_LISTED_PRINCIPALS
+                        ? " and " + (readers.size() - MAX_LISTED_PRINCIPALS) + " more"
+                        : "");
+        return createProblem(
+                origin,
+                names + " may read the copy, including any records that it already has, but not its origin.",
+                "Deny them Read on the copy, or allow them Read at site " + origin.site()
+                        + ". With Alter on the cluster, the workers import the origin's denials.");
+    }
+
+    /** Returns the stored decision. No new copy is created while its origin answers, but cannot read its ACLs. */
+    private boolean wasWithheld(OriginTopic origin, boolean originAnswers) {
+        CatalogEntry.Copy stored = context.store().getState().getCopy(getCopyName(origin));
+        return (stored != null && stored.topic().aclsMissing())
+                || (originAnswers
+                        && !context.store().getCatalog().get().remoteTopics().containsKey(getCopyName(origin)));
+    }
+
+    private Problem createProblem(OriginTopic origin, String reason, String fix) {
+        return new Problem(
+                "copy_awaits_acls",
+                getCopyName(origin),
+                "No record is copied to site " + context.site() + ", because " + reason,
+                fix + EXEMPTION);
+    }
+
+    private static String getCopyName(OriginTopic origin) {
+        return OriginPartition.getRemoteTopicName(origin.site(), origin.name());
+    }
+}

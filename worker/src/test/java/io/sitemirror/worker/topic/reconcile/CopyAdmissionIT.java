@@ -1,0 +1,273 @@
+package io.sitemirror.worker.topic.reconcile;
+
+import static io.sitemirror.worker.testing.TestTopics.createAcl;
+import static io.sitemirror.worker.topic.admin.TopicAdmin.getResult;
+import static org.apache.kafka.common.acl.AclOperation.READ;
+import static org.apache.kafka.common.acl.AclPermissionType.ALLOW;
+import static org.apache.kafka.common.acl.AclPermissionType.DENY;
+import static org.apache.kafka.common.resource.ResourceType.TOPIC;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.sitemirror.worker.status.Problem;
+import io.sitemirror.worker.testing.TestConfigs;
+import io.sitemirror.worker.topic.AclPolicy;
+import io.sitemirror.worker.topic.OriginTopic;
+import io.sitemirror.worker.topic.RemoteTopic;
+import io.sitemirror.worker.topic.admin.BrokerSettings;
+import io.sitemirror.worker.topic.export.SiteExports;
+import java.lang.reflect.Proxy;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclBindingFilter;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.config.ConfigResource;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+
+/** Which records leave a site or reach a copy under default settings. The broker allows everyone by default. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class CopyAdmissionIT {
+    private final ReconcilerFixture harbor = new ReconcilerFixture();
+
+    @BeforeEach
+    void resetConfig() {
+        harbor.config.set(TestConfigs.createThreeSites(""));
+    }
+
+    @AfterAll
+    void stopBroker() throws Exception {
+        harbor.close();
+    }
+
+    @Test
+    void importsADenialBeforeItCreatesTheCopyAndNoGrant() {
+        grantLocally("north.payroll", "analyst");
+        AclBinding otherGrant = createAcl(TOPIC, "payroll", "accountant", ALLOW, READ);
+        exportTopic(
+                "payroll",
+                AclPolicy.DENY_BY_DEFAULT,
+                otherGrant,
+                createAcl(TOPIC, "*", "analyst", ALLOW, READ),
+                createAcl(TOPIC, "payroll", "analyst", DENY, READ));
+        waitForCopying("north.payroll");
+
+        AclBinding denial = createAcl(TOPIC, "north.payroll", "analyst", DENY, READ);
+        assertThat(describeAcls())
+                .contains(denial)
+                .noneMatch(acl -> acl.entry().principal().equals("User:accountant"));
+
+        exportTopic("payroll", AclPolicy.DENY_BY_DEFAULT, createAcl(TOPIC, "*", "analyst", ALLOW, READ));
+        harbor.runCyclesUntil(() -> assertThat(describeAcls()).doesNotContain(denial));
+    }
+
+    @Test
+    void withholdsATopicFromAPrincipalThatItsAllowListOmits() {
+        grantLocally("north.salaries", "auditor");
+        exportTopic("salaries", AclPolicy.DENY_BY_DEFAULT, createAcl(TOPIC, "salaries", "clerk", ALLOW, READ));
+        waitForRefusal("north.salaries", "User:auditor may read the copy");
+        assertThat(getResult(harbor.admin.listTopics().names())).doesNotContain("north.salaries");
+
+        exportTopic("salaries", AclPolicy.DENY_BY_DEFAULT, createAcl(TOPIC, "salaries", "auditor", ALLOW, READ));
+        waitForCopying("north.salaries");
+
+        exportTopic("salaries", AclPolicy.DENY_BY_DEFAULT);
+        waitForRefusal("north.salaries", "User:auditor");
+        harbor.exports.remove("north");
+        harbor.replaceLeader();
+        waitForRefusal("north.salaries", "are unknown");
+        assertThat(harbor.getCatalog().remoteTopics().get("north.salaries").aclsMissing())
+                .isTrue();
+
+        harbor.config.set(TestConfigs.createThreeSites("replication: {acl-exempt-topics: [salaries]}"));
+        waitForCopying("north.salaries");
+    }
+
+    @Test
+    void withholdsARestrictedTopicFromAClusterThatAllowsEveryoneWithoutLockingAnyoneOut() {
+        exportTopic(
+                "contracts",
+                AclPolicy.ALLOW_BY_DEFAULT,
+                createAcl(TOPIC, "contracts", "*", ALLOW, READ),
+                createAcl(TOPIC, "contracts", "intern", DENY, READ));
+        waitForRefusal("north.contracts", "allow.everyone.if.no.acl.found");
+        assertThat(describeAcls()).noneMatch(acl -> acl.pattern().name().equals("north.contracts"));
+
+        exportTopic("contracts", AclPolicy.ALLOW_BY_DEFAULT);
+        waitForCopying("north.contracts");
+    }
+
+    @Test
+    void withholdsARestrictedTopicWithoutAnAuthorizerOrWithoutDescribe() {
+        OriginTopic restricted = exportTopic(
+                "restricted",
+                AclPolicy.ALLOW_BY_DEFAULT,
+                createAcl(TOPIC, "restricted", "app", ALLOW, AclOperation.WRITE));
+        OriginTopic open = new OriginTopic("north", "open", Uuid.ONE_UUID, 1, Map.of());
+        for (AclPolicy policy : List.of(AclPolicy.NO_AUTHORIZER, AclPolicy.UNKNOWN)) {
+            Function<OriginTopic, Optional<Problem>> findRefusal = new CopyAdmission(
+                            harbor.createContextWithManualClock(),
+                            new ClusterSettingsCache(harbor.admin, System::nanoTime),
+                            () -> null)
+                    .createRefusalLookup(
+                            harbor.exports,
+                            new AclReconciler.Result(Optional.empty(), false, origin -> false, policy, Set.of()));
+
+            assertThat(findRefusal.apply(restricted).orElseThrow().cause())
+                    .contains(policy == AclPolicy.UNKNOWN ? "ACLs are unknown" : "no authorizer");
+            assertThat(findRefusal.apply(open)).isEmpty();
+        }
+    }
+
+    @Test
+    void withholdsATopicWhoseDenialTheWorkersMayNotCreate() {
+        grantLocally("north.bonuses", "trainee");
+        // A denial of Alter could not be deleted again.
+        ClusterSettingsCache settings = new ClusterSettingsCache(createAdminWithoutAlter(), System::nanoTime);
+        OriginTopic origin = exportTopic(
+                "bonuses",
+                AclPolicy.DENY_BY_DEFAULT,
+                createAcl(TOPIC, "*", "trainee", ALLOW, READ),
+                createAcl(TOPIC, "bonuses", "trainee", DENY, READ));
+        ReconcilerContext context = harbor.createContextWithManualClock();
+
+        AclReconciler.Result acls = new AclReconciler(context, harbor.admin, settings).reconcileAcls(harbor.exports);
+
+        assertThat(new CopyAdmission(context, settings, () -> "User:worker")
+                        .createRefusalLookup(harbor.exports, acls)
+                        .apply(origin)
+                        .orElseThrow()
+                        .cause())
+                .contains("User:trainee");
+        assertThat(harbor.findProblems("harbor"))
+                .noneMatch(problem -> problem.kind().equals("acl_sync_failed"));
+    }
+
+    @Test
+    void exportsAWriteAclBecauseItEndsTheDefaultAccess() {
+        AclBinding grant = createAcl(TOPIC, "written", "producer", ALLOW, AclOperation.WRITE);
+        getResult(harbor.admin.createAcls(List.of(grant)).all());
+
+        harbor.runCyclesUntil(() -> assertThat(harbor.exportedAcls).contains(grant));
+        assertThat(harbor.reconcileAcls().policy()).isEqualTo(AclPolicy.ALLOW_BY_DEFAULT);
+    }
+
+    @Test
+    void copiesNothingWhileTheProducerExpirationIsTooShort() {
+        exportTopic("timeouts", AclPolicy.NO_AUTHORIZER);
+        waitForCopying("north.timeouts");
+        setProducerExpiration("5000");
+        try {
+            waitForRefusal("harbor", "producer.id.expiration.ms of 5000");
+            assertThat(harbor.getCatalog().remoteTopics().get("north.timeouts").aclsMissing())
+                    .isTrue();
+
+            harbor.config.set(TestConfigs.createThreeSites("replication: {allow-unsafe-timeouts: true}"));
+            waitForCopying("north.timeouts");
+        } finally {
+            setProducerExpiration("86400000");
+        }
+    }
+
+    @Test
+    void exportsInternalAndConnectTopicsOnlyWithAnEntryOfTheirOwn() {
+        List<String> names = List.of("__store", "connect-configs", "etl.config", "etl.offsets", "etl.status");
+        names.forEach(name -> harbor.createTopic(name, 1));
+        harbor.createTopic("connection-status", 1);
+        harbor.runCyclesUntil(
+                () -> assertThat(harbor.getCatalog().exportedTopics()).containsKey("connection-status"));
+        assertThat(harbor.getCatalog().exportedTopics().keySet()).doesNotContainAnyElementsOf(names);
+        assertThat(harbor.findUnexportedTopics()).isEmpty();
+        assertThat(harbor.findProblems("connect-configs"))
+                .extracting(Problem::kind)
+                .containsExactly("topic_not_mirrored");
+
+        harbor.config.set(
+                TestConfigs.createThreeSites("topics: {include: ['.*', '__st.*', connect-configs, 'etl.*']}"));
+        harbor.runCyclesUntil(
+                () -> assertThat(harbor.getCatalog().exportedTopics()).containsKeys("__store", "connect-configs"));
+        assertThat(harbor.getCatalog().exportedTopics()).doesNotContainKey("etl.config");
+
+        resetConfig();
+        harbor.runCyclesUntil(
+                () -> assertThat(harbor.getCatalog().exportedTopics().keySet()).doesNotContainAnyElementsOf(names));
+    }
+
+    private Admin createAdminWithoutAlter() {
+        return (Admin) Proxy.newProxyInstance(
+                Admin.class.getClassLoader(),
+                new Class<?>[] {Admin.class},
+                (proxy, method, arguments) -> method.getName().equals("describeCluster")
+                        ? harbor.admin.describeCluster()
+                        : method.invoke(harbor.admin, arguments));
+    }
+
+    private void setProducerExpiration(String valueMs) {
+        AlterConfigOp operation =
+                new AlterConfigOp(new ConfigEntry("producer.id.expiration.ms", valueMs), AlterConfigOp.OpType.SET);
+        getResult(harbor.admin
+                .incrementalAlterConfigs(Map.of(new ConfigResource(ConfigResource.Type.BROKER, ""), List.of(operation)))
+                .all());
+        await().atMost(ReconcilerFixture.TIMEOUT)
+                .until(() -> BrokerSettings.readSettings(harbor.admin)
+                        .configs()
+                        .get(0)
+                        .get("producer.id.expiration.ms")
+                        .value()
+                        .equals(valueMs));
+        harbor.clockOffset = harbor.clockOffset.plusSeconds(30);
+    }
+
+    private void grantLocally(String copy, String reader) {
+        List<AclBinding> grants = List.of(
+                createAcl(TOPIC, copy, "worker", ALLOW, AclOperation.ALL), createAcl(TOPIC, copy, reader, ALLOW, READ));
+        getResult(harbor.admin.createAcls(grants).all());
+        await().atMost(ReconcilerFixture.TIMEOUT).until(() -> describeAcls().containsAll(grants));
+    }
+
+    private OriginTopic exportTopic(String name, AclPolicy policy, AclBinding... acls) {
+        OriginTopic origin = new OriginTopic("north", name, new Uuid(1, name.hashCode()), 1, Map.of());
+        harbor.exports.put(
+                "north",
+                new SiteExports(
+                        Map.of(name, origin),
+                        Set.of(acls),
+                        true,
+                        true,
+                        Map.of(),
+                        "",
+                        false,
+                        Set.of(),
+                        List.of(),
+                        List.of(),
+                        policy));
+        return origin;
+    }
+
+    private void waitForCopying(String copy) {
+        harbor.runCyclesUntil(
+                () -> assertThat(harbor.getCatalog().remoteTopics().get(copy))
+                        .isNotNull()
+                        .returns(false, RemoteTopic::aclsMissing));
+    }
+
+    private void waitForRefusal(String subject, String text) {
+        harbor.runCyclesUntil(() -> assertThat(harbor.findProblems(subject))
+                .anyMatch(problem -> problem.cause().contains(text)));
+    }
+
+    private Collection<AclBinding> describeAcls() {
+        return getResult(harbor.admin.describeAcls(AclBindingFilter.ANY).values());
+    }
+}
