@@ -56,7 +56,8 @@ final class AssignmentCodec {
                 .setJoinedGeneration(joinedGeneration)
                 .setCapacityPercent(member.capacityPercent())
                 .setDisconnected(member.connectivityPenalty() == ConnectivityMonitor.DISCONNECTED_PENALTY)
-                .setConnectivityPenalty(member.connectivityPenalty());
+                .setConnectivityPenalty(member.connectivityPenalty())
+                .putAllConfigDigests(member.configDigests());
         member.ownedShards().forEach((pool, shards) -> message.putOwnedShards(pool, encodeIndexes(shards)));
         return message.build().toByteArray();
     }
@@ -77,7 +78,8 @@ final class AssignmentCodec {
                     message.hasCapacityPercent() ? message.getCapacityPercent() : WarmUp.FULL_CAPACITY_PERCENT,
                     message.getDisconnected()
                             ? ConnectivityMonitor.DISCONNECTED_PENALTY
-                            : message.getConnectivityPenalty());
+                            : message.getConnectivityPenalty(),
+                    message.getConfigDigestsMap());
         } catch (IllegalArgumentException e) {
             throw new IOException("Invalid member metadata: " + e.getMessage(), e);
         }

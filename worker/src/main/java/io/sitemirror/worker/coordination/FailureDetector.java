@@ -112,6 +112,13 @@ final class FailureDetector {
                 .toList();
     }
 
+    /** Returns the last description of each connected peer. */
+    List<AnnouncementReceiver.SiteState> getPeerStates() {
+        return peers.values().stream()
+                .flatMap(peer -> peer.receiver.getSiteState().stream())
+                .toList();
+    }
+
     private boolean canEvictUnheardPeers() {
         return successors.size() <= OBSERVED_SUCCESSOR_COUNT
                 && peers.values().stream().anyMatch(peer -> peer.heardTicks >= SILENCE_TIMEOUT_TICKS / 2);

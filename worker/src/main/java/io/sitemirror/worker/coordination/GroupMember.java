@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.FencedInstanceIdException;
 import org.apache.kafka.common.errors.IllegalGenerationException;
@@ -32,6 +33,7 @@ import org.slf4j.LoggerFactory;
  * SYNCING -> STABLE   the assignment names this incarnation and matches its configuration
  * SYNCING -> JOINING  it does not, or the request failed
  * STABLE  -> JOINING  the coordinator reports a rebalance or an eviction, the configured sites changed,
+ *                     this worker's file changed while any worker is on standby,
  *                     or this worker has capacity for more shards or has to give them up
  * any     -> LEFT     the worker shuts down
  * </pre>
@@ -65,6 +67,8 @@ final class GroupMember {
     private int generation = NO_GENERATION;
     private @Nullable SiteAssignment assignment;
     private Set<String> joinedOrigins = Set.of();
+    private Map<String, Long> joinedDigests = Map.of();
+    private List<WorkerInfo> standbyWorkers = List.of();
     private int evaluatedCapacityPercent;
     private long reachableUntilNanos;
     private int connectivityPenalty;
@@ -96,13 +100,20 @@ final class GroupMember {
         return state == State.STABLE;
     }
 
+    /** Returns whether this worker gets no shards, because its configuration file differs from the active workers'. */
+    boolean isStandby() {
+        return standbyWorkers.contains(context.self());
+    }
+
     void joinGroup() {
         enterState(State.JOINING);
         joinedOrigins = context.getOtherSites();
+        joinedDigests = ConfigDigests.computeDigests(context.config().get());
         evaluatedCapacityPercent = context.capacityPercent().getAsInt();
         byte[] metadata = AssignmentCodec.encodeMember(
                 Member.of(context.self(), joinedOrigins, assignment)
-                        .withCapacity(evaluatedCapacityPercent, connectivityPenalty),
+                        .withCapacity(evaluatedCapacityPercent, connectivityPenalty)
+                        .withConfigDigests(joinedDigests),
                 generation);
         Consumer<byte[]> sendJoinRequest = ignoreIfStale(bytes ->
                 protocol.joinGroup(memberId, bytes, ignoreIfStale(this::onJoined), ignoreIfStale(this::onFailure)));
@@ -179,7 +190,7 @@ final class GroupMember {
         int capacityPercent = context.capacityPercent().getAsInt();
         if (state == State.STABLE && assignment != null && capacityPercent != evaluatedCapacityPercent) {
             evaluatedCapacityPercent = capacityPercent;
-            if (ShardAssignor.canGainShard(assignment, context.self(), capacityPercent)) {
+            if (!isStandby() && ShardAssignor.canGainShard(assignment, context.self(), capacityPercent)) {
                 joinGroup();
             }
         }
@@ -251,8 +262,13 @@ final class GroupMember {
         if (members.isEmpty()) {
             return Map.of();
         }
-        byte[] encoded = AssignmentCodec.encodeAssignment(
-                        ShardAssignor.assignShards(context.site(), generation, identity, members.values()))
+        SiteAssignment computed = ShardAssignor.assignShards(context.site(), generation, identity, members.values());
+        byte[] encoded = AssignmentCodec.encodeAssignment(computed).toBuilder()
+                .addAllStandbyWorkers(LocalConfigCheck.findStandbyWorkers(members.values()).stream()
+                        .map(computed.workers()::indexOf)
+                        .sorted()
+                        .toList())
+                .build()
                 .toByteArray();
         return members.keySet().stream().collect(Collectors.toMap(id -> id, id -> encoded));
     }
@@ -279,13 +295,18 @@ final class GroupMember {
         recordResponse();
         SiteAssignment received;
         try {
-            received = AssignmentCodec.decodeAssignment(context.site(), ShardAssignment.parseFrom(bytes));
+            ShardAssignment message = ShardAssignment.parseFrom(bytes);
+            received = AssignmentCodec.decodeAssignment(context.site(), message);
+            standbyWorkers = IntStream.range(0, received.workers().size())
+                    .filter(message.getStandbyWorkersList()::contains)
+                    .mapToObj(received.workers()::get)
+                    .toList();
         } catch (IOException e) {
             onFailure(new KafkaException(e));
             return;
         }
         if (!isAcceptable(received)) {
-            // The configured sites changed, or the coordinator replaced a member and returned its assignment.
+            // The configuration changed, or the coordinator replaced a member and returned its assignment.
             joinGroup();
             return;
         }
@@ -307,6 +328,9 @@ final class GroupMember {
     private boolean isAcceptable(SiteAssignment candidate) {
         Set<String> origins = context.getOtherSites();
         return origins.equals(joinedOrigins)
+                && (standbyWorkers.isEmpty()
+                        || joinedDigests.equals(
+                                ConfigDigests.computeDigests(context.config().get())))
                 && candidate.workers().contains(context.self())
                 && candidate.sinkOwners().keySet().containsAll(origins)
                 && candidate.sinkOwners().entrySet().stream()

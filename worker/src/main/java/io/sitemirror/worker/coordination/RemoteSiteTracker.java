@@ -30,14 +30,14 @@ import org.slf4j.LoggerFactory;
  */
 final class RemoteSiteTracker {
     private static final Logger LOG = LoggerFactory.getLogger(RemoteSiteTracker.class);
-    private static final String CONFIG_MISMATCH = "config_mismatch";
+    static final String CONFIG_MISMATCH = "config_mismatch";
     private static final String SITE_UNREACHABLE = "site_unreachable";
 
     /** Longer than a sender can call an outdated assignment confirmed. */
     private static final int REGRESSION_DELAY_TICKS = 8;
 
     private static final int UNCONFIRMED_TIMEOUT_TICKS = 12;
-    private static final int REPORT_DELAY_TICKS = 40;
+    static final int REPORT_DELAY_TICKS = 40;
 
     private final List<Sender> senders = new ArrayList<>();
     private final WorkerContext context;

@@ -33,6 +33,7 @@ final class ShardAssignor {
      * @param capacityPercent the percentage of an equal share that it can take over from running workers
      * @param connectivityPenalty the result of its {@link ConnectivityMonitor}. It gets no shards if at least half of the
      *     workers have a lower one; fewer could not carry the load.
+     * @param configDigests the {@link ConfigDigests} of its file, which a worker of release 023d4171 does not send
      */
     record Member(
             WorkerInfo worker,
@@ -40,11 +41,12 @@ final class ShardAssignor {
             int generation,
             Map<String, List<Integer>> ownedShards,
             int capacityPercent,
-            int connectivityPenalty) {
+            int connectivityPenalty,
+            Map<String, Long> configDigests) {
         /** Describes {@code worker} as the owner of what it has in {@code assignment}, at full capacity. */
         static Member of(WorkerInfo worker, Set<String> origins, @Nullable SiteAssignment assignment) {
             if (assignment == null) {
-                return new Member(worker, origins, 0, Map.of(), WarmUp.FULL_CAPACITY_PERCENT, 0);
+                return new Member(worker, origins, 0, Map.of(), WarmUp.FULL_CAPACITY_PERCENT, 0, Map.of());
             }
             Map<String, List<Integer>> ownedShards = new TreeMap<>();
             ShardPools.getOwners(assignment)
@@ -54,25 +56,33 @@ final class ShardAssignor {
                                     .filter(shard -> owners.get(shard).equals(worker))
                                     .boxed()
                                     .toList()));
-            return new Member(worker, origins, assignment.generation(), ownedShards, WarmUp.FULL_CAPACITY_PERCENT, 0);
+            return new Member(
+                    worker, origins, assignment.generation(), ownedShards, WarmUp.FULL_CAPACITY_PERCENT, 0, Map.of());
         }
 
         Member withCapacity(int percent, int penalty) {
-            return new Member(worker, origins, generation, ownedShards, percent, penalty);
+            return new Member(worker, origins, generation, ownedShards, percent, penalty, configDigests);
+        }
+
+        Member withConfigDigests(Map<String, Long> digests) {
+            return new Member(worker, origins, generation, ownedShards, capacityPercent, connectivityPenalty, digests);
         }
     }
 
     private final Map<WorkerInfo, Integer> totalShardCounts = new HashMap<>();
     private final List<Pool> pools = new ArrayList<>();
+    private final Set<WorkerInfo> standbyWorkers;
 
-    private ShardAssignor() {}
+    private ShardAssignor(Set<WorkerInfo> standbyWorkers) {
+        this.standbyWorkers = standbyWorkers;
+    }
 
     static SiteAssignment assignShards(
             String site, int generation, SiteIdentity identity, Collection<Member> unsortedMembers) {
         List<Member> members = breakConnectivityTie(unsortedMembers.stream()
                 .sorted(Comparator.comparing(member -> member.worker().address().toString()))
                 .toList());
-        ShardAssignor assignor = new ShardAssignor();
+        ShardAssignor assignor = new ShardAssignor(LocalConfigCheck.findStandbyWorkers(members));
         assignor.addPool(ShardPools.SOURCE, identity.shardCount(), members);
         members.stream()
                 .flatMap(member -> member.origins().stream())
@@ -135,7 +145,12 @@ final class ShardAssignor {
         return members.stream().mapToInt(Member::connectivityPenalty).sorted().toArray()[(members.size() - 1) / 2];
     }
 
-    private void addPool(String name, int shardCount, List<Member> eligibleMembers) {
+    /** Standby workers get only a pool that no other worker can serve. */
+    private void addPool(String name, int shardCount, List<Member> candidates) {
+        List<Member> activeMembers = candidates.stream()
+                .filter(member -> !standbyWorkers.contains(member.worker()))
+                .toList();
+        List<Member> eligibleMembers = activeMembers.isEmpty() ? candidates : activeMembers;
         int medianPenalty = getMedianPenalty(eligibleMembers);
         List<Member> connectedMembers = eligibleMembers.stream()
                 .filter(member -> member.connectivityPenalty() <= medianPenalty)

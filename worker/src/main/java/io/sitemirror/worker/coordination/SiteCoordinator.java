@@ -25,6 +25,7 @@ final class SiteCoordinator {
     private final FailureDetector failureDetector;
     private final MemberLookup memberLookup;
     private final ClusterIdVerifier verifier;
+    private final LocalConfigCheck configCheck;
     private final Announcer heartbeatAnnouncer;
     private final Announcer directoryAnnouncer;
     private final Cancellable tickTimer;
@@ -47,6 +48,7 @@ final class SiteCoordinator {
         failureDetector = new FailureDetector(context, member, protocol, this::adoptRemoteSites);
         memberLookup = new MemberLookup(member, protocol, failureDetector::setWorkers);
         verifier = new ClusterIdVerifier(context, registry, identity.clusterId());
+        configCheck = new LocalConfigCheck(context);
         heartbeatAnnouncer = new Announcer(context, Service.HEARTBEAT);
         this.directoryAnnouncer = directoryAnnouncer;
         tickTimer = context.scheduler().scheduleRepeatedly(FailureDetector.TICK_INTERVAL, this::onTick);
@@ -77,6 +79,7 @@ final class SiteCoordinator {
         memberLookup.onTick();
         failureDetector.onTick();
         remoteSites.values().forEach(tracker -> tracker.onTick(configDigests));
+        configCheck.onTick(configDigests, failureDetector.getPeerStates(), member.isStandby());
         if (member.getAssignment() != null) {
             connectivity.onTick(
                     remoteSites.keySet(), getReachableSites(), failureDetector.getHeartbeats(), needsLocalPeer());

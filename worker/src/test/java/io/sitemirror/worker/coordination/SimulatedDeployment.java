@@ -103,6 +103,10 @@ final class SimulatedDeployment {
         }
 
         void startWorker(int index, IntSupplier capacityPercent) {
+            startWorker(index, capacityPercent, config);
+        }
+
+        void startWorker(int index, IntSupplier capacityPercent, ObservableValue<MirrorConfig> workerConfig) {
             Optional.ofNullable(workers.get(index))
                     .ifPresent(previous -> previous.process().kill());
             WorkerInfo self = new WorkerInfo(getAddress(index), random.nextLong());
@@ -110,7 +114,7 @@ final class SimulatedDeployment {
             WorkerContext context = new WorkerContext(
                     name,
                     self,
-                    config,
+                    workerConfig,
                     process,
                     network.addWorker(name, self.address(), process),
                     new ProblemRegistry(),
