@@ -1,0 +1,100 @@
+package io.sitemirror.worker.position.core;
+
+import io.sitemirror.worker.position.core.Position.Flag;
+import io.sitemirror.worker.position.core.Position.State;
+
+/** Turns converted commits into this site's checkpoints. */
+final class CheckpointRules {
+    private CheckpointRules() {}
+
+    static void applyConversion(GroupUpdate update, Position position, GroupEvent.Converted converted) {
+        PendingCommit commit = converted.commit();
+        PendingCommit pending = position.pendingCommit;
+        if (pending == null || !(commit.equals(pending) || commit.equals(position.earlierCommit))) {
+            return;
+        }
+        Version version = converted.version();
+        boolean latest = commit.equals(pending);
+        position.earlierCommit = null;
+        position.pendingCommit = latest ? null : pending.toAdvance(version);
+        if (!version.equals(commit.version())) {
+            position.lineage = version.lineage();
+            update.requireStore(position);
+        }
+        Progress progress = converted.progress();
+        if (progress == null) {
+            if (commit.kind() == PendingCommit.Kind.POSSIBLY_FOREIGN && latest) {
+                TranslationRules.markOutdated(position);
+            }
+            return;
+        }
+        if (latest && position.state == State.COMMITTED) {
+            position.offset = converted.offset();
+            position.lastCommitOffset = converted.offset();
+            position.setFlag(Flag.CONVERTED, true);
+        }
+        position.clearFlags(Flag.TOPIC_REPLACED, Flag.RAISED);
+        long originOffset = progress.position().offset();
+        position.clampedEndOffset = originOffset >= position.clampedEndOffset ? 0 : position.clampedEndOffset;
+        if (position.unclamped != null && originOffset >= position.unclamped.offset()) {
+            position.unclamped = null;
+        }
+        long transactionTimeMs = commit.transactional() ? commit.timestampMs() : 0;
+        putCheckpoint(update, position, new Checkpoint(version, progress, commit.metadata(), transactionTimeMs));
+    }
+
+    static void correctProgress(GroupUpdate update, Position position, GroupEvent.ProgressCorrected corrected) {
+        if (position.checkpoints.contains(corrected.checkpoint())) {
+            putCheckpoint(update, position, corrected.checkpoint().withProgress(corrected.progress()));
+        }
+    }
+
+    static void observeLogStart(GroupUpdate update, Position position, GroupEvent.LogStartObserved observed) {
+        // A running consumer may have read the deleted records, and be about to commit.
+        boolean running = update.isSubscribed(position)
+                || CommitRules.hasRecentCommit(position.lastCommitTimeMs, update.settings, observed.timeMs());
+        long unreadAfterMs = observed.timeMs() + (running ? update.settings.activityTimeoutMs() : 0);
+        position.deletedRange = position.offset < observed.logStartOffset()
+                ? new Position.DeletedRange(observed.logStartOffset(), unreadAfterMs)
+                : null;
+    }
+
+    /** Merges {@code checkpoint}, one of this site, with a revision that lets it replace the previous one of its lineage. */
+    static void putCheckpoint(GroupUpdate update, Position position, Checkpoint checkpoint) {
+        Checkpoint previous = position.findCheckpoint(update.site, checkpoint.getLineage());
+        Checkpoint next = checkpoint;
+        if (previous != null) {
+            long revision = previous.version().revision();
+            next = checkpoint.withVersion(checkpoint.version().withRevision(revision));
+            if (!next.equals(previous) && !isAdvance(previous, next)) {
+                next = checkpoint.withVersion(checkpoint.version().withRevision(revision + 1));
+                update.requireStore(position);
+            }
+        } else if (!position.joinLineages().includes(checkpoint.getLineage())) {
+            update.requireStore(position);
+        }
+        position.checkpoints = Checkpoint.merge(position.checkpoints, next);
+        if (!checkpoint.version().seed()) {
+            position.clearFlags(Flag.SEEDED, Flag.SEED_SPECULATIVE);
+        }
+    }
+
+    /** Lets this site's commits count for nothing in a conflict that it has left. */
+    static void withdrawFromConflict(GroupUpdate update, Position position) {
+        if (update.select(position).participants().contains(update.site)) {
+            position.pendingCommit = null;
+            position.earlierCommit = null;
+            for (Checkpoint own : position.listCheckpoints(update.site)) {
+                putCheckpoint(update, position, own.withVersion(own.version().toFallback()));
+            }
+        }
+    }
+
+    private static boolean isAdvance(Checkpoint previous, Checkpoint next) {
+        Progress from = previous.progress();
+        Progress to = next.progress();
+        return previous.version().equals(next.version())
+                && from.position().topicId().equals(to.position().topicId())
+                && from.position().offset() < to.position().offset();
+    }
+}

@@ -1,0 +1,285 @@
+package io.sitemirror.worker.position.core;
+
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.offsetsync.LocalPosition;
+import io.sitemirror.worker.position.core.Position.Flag;
+import io.sitemirror.worker.position.core.Position.State;
+import io.sitemirror.worker.position.model.VersionVector;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of the merge rule that compares offsets: the furthest checkpoint of each lineage, then the lowest of those. It
+ * compares local offsets, because origin offsets of different incarnations or leader epochs have no order.
+ */
+final class CheckpointSelector {
+    private static final Comparator<Translation> OFFSET_ORDER = Comparator.<Translation>comparingLong(
+                    translation -> translation.local().offset())
+            .thenComparingLong(translation -> translation.checkpoint() == null
+                    ? 0
+                    : translation.checkpoint().progress().position().offset());
+
+    private final Group group;
+    private final Position position;
+    private final LogView log;
+    private final String site;
+    private final Selection selection;
+    private final List<Version> versions;
+    private final List<Checkpoint> candidates;
+    private final @Nullable Checkpoint ownCommit;
+    private @Nullable Checkpoint awaitedCheckpoint;
+
+    CheckpointSelector(Group group, Position position, LogView log) {
+        this.group = group;
+        this.position = position;
+        this.log = log;
+        site = group.settings.site();
+        selection = Selection.of(listAcceptedVersions(group, position, log), group.settings);
+        versions = selection.listCandidates(site);
+        ownCommit = position.findConvertedCheckpoint(site);
+        candidates = new ArrayList<>(position.listCheckpoints(versions));
+        removePassedCandidates();
+    }
+
+    /** Returns whether this site's commit, or its reset policy, is current. That needs no lookup. */
+    boolean keepsLocalOffset() {
+        PendingCommit pending = position.pendingCommit;
+        return (pending != null && versions.contains(pending.version()))
+                || (candidates.size() == 1 && isOwnCommit(candidates.get(0)))
+                || (candidates.isEmpty() && position.hasOwnCommit())
+                || (position.state == State.RESET_POLICY
+                        && versions.stream()
+                                .allMatch(version ->
+                                        version.seed() && version.site().equals(site)));
+    }
+
+    boolean hasCandidates() {
+        return !candidates.isEmpty();
+    }
+
+    boolean isIndependent() {
+        return selection.isIndependent();
+    }
+
+    boolean isOwnCommit(@Nullable Checkpoint checkpoint) {
+        return ownCommit != null && ownCommit.equals(checkpoint);
+    }
+
+    /** Returns the site of a checkpoint that may be the current one. */
+    String getSource() {
+        return candidates.isEmpty() ? "" : candidates.get(candidates.size() - 1).getSite();
+    }
+
+    /** Returns the value for {@link Position#awaitedCheckpoint} after {@link #selectTranslation}. */
+    @Nullable
+    Checkpoint getAwaitedCheckpoint() {
+        return awaitedCheckpoint;
+    }
+
+    /** Returns the translation of the current checkpoint or the seed, or null while a lookup is pending. */
+    @Nullable
+    Translation selectTranslation() {
+        if (candidates.isEmpty()) {
+            return translateSeed();
+        }
+        Lineage lineage = selection.isIndependent() || versions.get(0).fallback()
+                ? Selection.joinLineages(versions)
+                : joinRelatedLineages();
+        Map<VersionVector, Translation> translationsByRewinds = new LinkedHashMap<>();
+        boolean pending = false;
+        for (Checkpoint checkpoint : candidates) {
+            Translation translation = isOwnCommit(checkpoint)
+                    ? new Translation(
+                            new LocalPosition(position.offset, LocalPosition.Kind.EXACT),
+                            checkpoint,
+                            lineage,
+                            null,
+                            true)
+                    : translateLatest(checkpoint, lineage);
+            pending |= translation == null;
+            if (translation != null) {
+                translationsByRewinds.merge(
+                        checkpoint.getLineage().rewinds(),
+                        translation,
+                        selection.takesFurthest()
+                                ? BinaryOperator.maxBy(OFFSET_ORDER)
+                                : BinaryOperator.minBy(OFFSET_ORDER));
+            }
+        }
+        return pending ? null : Collections.min(translationsByRewinds.values(), OFFSET_ORDER);
+    }
+
+    /** An owner takes no other site's position unless an operator has moved the group back to it. */
+    private static List<Version> listAcceptedVersions(Group group, Position position, LogView log) {
+        String site = group.settings.site();
+        List<Version> all = position.listVersions();
+        List<Version> own =
+                all.stream().filter(version -> version.site().equals(site)).toList();
+        TopicView topic = log.findTopic();
+        boolean protectsOwner =
+                site.equals(group.settings.owner()) && !own.isEmpty() && !position.hasFlag(Flag.MOVE_ACCEPTED);
+        return protectsOwner || (topic != null && !topic.acceptsPositions()) ? own : all;
+    }
+
+    /** The starts of superseded checkpoints are included, so that this site's next checkpoint replaces its former one. */
+    private Lineage joinRelatedLineages() {
+        Lineage joined = Selection.joinLineages(versions);
+        return position.checkpoints.stream()
+                .filter(checkpoint -> !checkpoint.version().fallback() && joined.supersedes(checkpoint.getLineage()))
+                .map(Checkpoint::getLineage)
+                .reduce(joined, Lineage::join);
+    }
+
+    /** Of equal checkpoints, the local commit remains. */
+    private void removePassedCandidates() {
+        candidates.sort(Comparator.comparing(checkpoint -> !isOwnCommit(checkpoint)));
+        for (int index = candidates.size() - 1; index >= 0 && selection.takesFurthest(); index--) {
+            Checkpoint candidate = candidates.get(index);
+            // Until the origin has located a commit among adopted records, only its local offset shows how far it is.
+            if (!(isOwnCommit(candidate) && log.isAmongAdoptedRecords(position.offset))
+                    && candidates.stream().anyMatch(other -> !other.equals(candidate) && hasPassed(other, candidate))) {
+                candidates.remove(index);
+            }
+        }
+    }
+
+    private boolean hasPassed(Checkpoint checkpoint, Checkpoint other) {
+        return checkpoint.getLineage().rewinds().equals(other.getLineage().rewinds())
+                && checkpoint.progress().listGaps().isEmpty()
+                && log.hasReached(checkpoint.progress(), other.progress())
+                && !other.progress().followsLostTail();
+    }
+
+    private @Nullable Translation translateSeed() {
+        Progress start = Progress.createStart(Objects.requireNonNull(log.findTopic()), site);
+        LocalPosition local = log.toLocal(start, Position.NO_OFFSET, 0);
+        return local == null
+                ? null
+                : new Translation(local, null, Lineage.createRoot(group.facts.generation()), null, false);
+    }
+
+    /** Translates {@code latest} or, while that is pending, an earlier checkpoint of its version. */
+    private @Nullable Translation translateLatest(Checkpoint latest, Lineage lineage) {
+        Translation translation = translateCheckpoint(latest, lineage);
+        if (translation != null || awaitedCheckpoint != null) {
+            return translation;
+        }
+        Checkpoint earlier = position.awaitedCheckpoint;
+        if (earlier == null || !earlier.version().equals(latest.version())) {
+            awaitedCheckpoint = latest;
+            return null;
+        }
+        translation = translateCheckpoint(earlier, lineage);
+        boolean outdated = translation != null
+                && position.hasOffset()
+                && !position.lineage.lacksRewind(lineage)
+                && translation.local().offset() <= position.offset;
+        awaitedCheckpoint = outdated ? latest : earlier;
+        return outdated ? null : translation;
+    }
+
+    private @Nullable Translation translateCheckpoint(Checkpoint checkpoint, Lineage lineage) {
+        Progress progress = findUnreadProgress(checkpoint);
+        LocalPosition local = findLocalPosition(checkpoint, progress);
+        if (local == null) {
+            return null;
+        }
+        OriginPosition unclamped = null;
+        if (local.kind() == LocalPosition.Kind.UNVALIDATED) {
+            // With this checkpoint, a record filter would drop a lost tail as processed.
+            unclamped = position.unclamped;
+        } else if (local.kind() == LocalPosition.Kind.CLAMPED
+                && !checkpoint.version().seed()
+                && !selection.isIndependent()) {
+            unclamped = progress.withOffset(findProcessedEndOffset(progress)).position();
+        }
+        // A copy that does not know its recreated origin yet gives a new group its log start, which shows nothing.
+        boolean firstFallback = local.kind() == LocalPosition.Kind.DIVERGED
+                && progress.gaps() == null
+                && position.getReachedOffset() == Position.NO_OFFSET;
+        return new Translation(
+                local, checkpoint, lineage, unclamped, !checkpoint.version().seed() && !firstFallback);
+    }
+
+    private @Nullable LocalPosition findLocalPosition(Checkpoint checkpoint, Progress progress) {
+        long groupOffset = getGroupOffset(checkpoint);
+        LocalPosition local = log.toLocal(progress, groupOffset, 0);
+        if (local == null || local.kind() != LocalPosition.Kind.BEFORE_GAP || progress.gaps() == null || isOrigin()) {
+            return local;
+        }
+        // The committing site may never have had the records that the group has read at another.
+        long readEndOffset = local.offset();
+        for (Checkpoint other : listOtherCommits(checkpoint)) {
+            LocalPosition readEnd = selection.takesFurthest() && versions.contains(other.version())
+                    ? log.toLocal(findUnreadProgress(other), groupOffset, 0)
+                    : local;
+            if (readEnd == null) {
+                return null;
+            }
+            readEndOffset = Math.max(readEndOffset, readEnd.offset());
+        }
+        return readEndOffset == local.offset() ? local : log.toLocal(progress, groupOffset, readEndOffset);
+    }
+
+    /** A first commit does not show the reset policy, so only {@code groups.latest} lets it pass records that the origin lost. */
+    private long getGroupOffset(Checkpoint checkpoint) {
+        if (checkpoint.version().seed()) {
+            return Position.NO_OFFSET;
+        }
+        long reachedOffset = position.getReachedOffset();
+        return reachedOffset == Position.NO_OFFSET && !group.settings.startsAtLatest()
+                ? LogView.NOTHING_REACHED
+                : reachedOffset;
+    }
+
+    /** A copy's loss is in all of its later commits, even if the group has read those records at another site. */
+    private Progress findUnreadProgress(Checkpoint checkpoint) {
+        Progress progress = checkpoint.progress();
+        if (progress.listGaps().isEmpty() || selection.isIndependent()) {
+            return progress;
+        }
+        List<Progress> others = listOtherCommits(checkpoint).stream()
+                .map(Checkpoint::progress)
+                .filter(this::isInLocalHistory)
+                .toList();
+        // The origin has only the replacement of a lost tail.
+        return progress.unite(others, /* mayHoldLostTail= */ !isOrigin());
+    }
+
+    /** Returns the commits of the other sites that have the same rewinds as {@code checkpoint}. */
+    private List<Checkpoint> listOtherCommits(Checkpoint checkpoint) {
+        return position.checkpoints.stream()
+                .filter(other -> !other.getSite().equals(checkpoint.getSite())
+                        && !other.version().seed()
+                        && other.getLineage()
+                                .rewinds()
+                                .equals(checkpoint.getLineage().rewinds()))
+                .toList();
+    }
+
+    /** A position in a lost tail has not read the records that replaced it, whatever its offset. */
+    private boolean isInLocalHistory(Progress progress) {
+        LocalPosition local = log.toLocal(progress.position());
+        return local != null && local.kind() != LocalPosition.Kind.DIVERGED;
+    }
+
+    /** Returns the origin offset below which record filters may drop the records that the copy has yet to get. */
+    private long findProcessedEndOffset(Progress progress) {
+        return progress.findFirstUnreadOffset(gap -> {
+            LocalPosition end = log.toLocal(gap.end());
+            return end != null && (end.kind() == LocalPosition.Kind.EXACT || end.kind() == LocalPosition.Kind.RAISED);
+        });
+    }
+
+    private boolean isOrigin() {
+        TopicView topic = log.findTopic();
+        return topic != null && topic.originSite().equals(site);
+    }
+}

@@ -1,0 +1,87 @@
+package io.sitemirror.worker.position.core;
+
+import io.sitemirror.worker.position.core.Position.Flag;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+
+/** Applies the explicit decisions of operators and record filters. */
+final class CommandRules {
+    private CommandRules() {}
+
+    static void applyReset(GroupUpdate update, Position position, long timeMs) {
+        if (position.hasOffset()) {
+            CommitRules.exportOffset(
+                    update, position, CommitRules.createSupersedingVersion(update, position, timeMs), timeMs);
+            position.setFlag(Flag.USED, true);
+        }
+    }
+
+    /** A consumer that started on a clamped offset can seek back, and still commit only higher offsets. */
+    static void applyReplayCheck(GroupUpdate update, Position position, GroupEvent.ReplayChecked checked) {
+        if (!position.needsReplayCheck() || position.recordOffset != checked.recordOffset()) {
+            return;
+        }
+        if (checked.replayEndOffset() >= position.clampedEndOffset
+                && !update.select(position).isIndependent()) {
+            Lineage lineage = position.lineage.addRewind(update.site, position.joinLineages(), checked.timeMs());
+            CommitRules.exportOffset(update, position, Version.of(update.site, lineage), checked.timeMs());
+        }
+        position.setFlag(Flag.REPLAY_CHECKED, true);
+    }
+
+    static void applyMove(GroupUpdate update, GroupEvent.MoveCommand command) {
+        Group group = update.group;
+        if (group.facts.hasPendingDeletion()) {
+            group.facts = group.facts.acknowledgeDeletions();
+            update.requireFactsStore();
+        }
+        update.changePositions(null, position -> {
+            Selection selection = update.select(position);
+            if (selection.isConflict() && command.resolvesConflicts()) {
+                resolveConflict(update, position, selection, command.timeMs());
+            } else if (!selection.isIndependent() && update.site.equals(update.settings.owner())) {
+                position.setFlag(Flag.MOVE_ACCEPTED, true);
+            }
+        });
+    }
+
+    static void applyDeletion(GroupUpdate update, long timeMs) {
+        long generation = Math.max(update.group.facts.generation() + 1, timeMs);
+        ImportRules.mergeFacts(update, GroupFacts.createEmpty(generation));
+    }
+
+    /** Makes {@code checkpoint}, one of any site, this site's checkpoint in a lineage that supersedes all others. */
+    static void supersedeAll(GroupUpdate update, Position position, Checkpoint checkpoint, long timeMs) {
+        Version version = CommitRules.createSupersedingVersion(update, position, timeMs);
+        CheckpointRules.putCheckpoint(
+                update, position, new Checkpoint(version, checkpoint.progress(), checkpoint.metadata(), 0));
+        position.unclamped = null;
+    }
+
+    /** The position that this site holds, its own or the lowest, supersedes all others. */
+    private static void resolveConflict(GroupUpdate update, Position position, Selection selection, long timeMs) {
+        Checkpoint own = position.findConvertedCheckpoint(update.site);
+        if (own != null) {
+            supersedeAll(update, position, own, timeMs);
+            position.lineage = position.joinLineages();
+            position.overlap = null;
+            return;
+        }
+        List<Checkpoint> candidates = position.listCheckpoints(selection.listCandidates(update.site));
+        boolean comparable = candidates.stream()
+                        .map(checkpoint -> checkpoint.progress().position().topicId())
+                        .distinct()
+                        .count()
+                == 1;
+        if (position.pendingCommit == null && comparable) {
+            Checkpoint lowest = Collections.min(
+                    candidates,
+                    Comparator.comparingLong(
+                            checkpoint -> checkpoint.progress().position().offset()));
+            supersedeAll(update, position, lowest, timeMs);
+        } else {
+            applyReset(update, position, timeMs);
+        }
+    }
+}

@@ -1,0 +1,367 @@
+package io.sitemirror.worker.position.core;
+
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.position.core.Position.Flag;
+import io.sitemirror.worker.position.core.Position.State;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Classifies the commits of applications and operators as starts, advances and rewinds, and detects conflicts. */
+final class CommitRules {
+    /** After this many commits in a row that resemble resets, they are those of a consumer that commits no leader epochs. */
+    static final int MAX_RESET_COUNT = 4;
+
+    /** KafkaJS resets a group to the log end by joining it and committing this value. From others it means no offset. */
+    private static final long LATEST_OFFSET = -1;
+
+    private CommitRules() {}
+
+    static void applyCommit(GroupUpdate update, Position position, GroupEvent.Committed commit) {
+        if (commit.recordOffset() <= position.recordOffset) {
+            return;
+        }
+        boolean toLogEnd = commit.offset() == LATEST_OFFSET && update.isSubscribed(position) && position.hasOffset();
+        long pendingOffset = toLogEnd ? PendingCommit.LOG_END : commit.offset();
+        if (pendingOffset < 0 && pendingOffset != PendingCommit.LOG_START) {
+            RemovalRules.applyRemoval(update, position, commit.recordOffset(), commit.timestampMs());
+            return;
+        }
+        long offset = Math.max(0, pendingOffset);
+        boolean suspended = update.group.isSuspended(commit.timeMs());
+        boolean followsDeletion = suspended || update.group.uncheckedRemovalCount > 0;
+        recordActivity(update, position, commit, followsDeletion);
+        if (position.hasFlag(Flag.OVERWRITTEN)) {
+            undoOverwrite(update, position);
+        }
+        boolean resemblesReset = commit.leaderEpoch() < 0 && !commit.transactional() && !update.isSubscribed(position);
+        boolean current = position.lineage.generation() == update.group.facts.generation();
+        boolean repeated = current && position.hasOffset() && offset == position.offset;
+        if (!repeated
+                || !position.hasOwnCommit()
+                || position.metadataHash != commit.metadata().hashCode()) {
+            PendingCommit.Kind kind = current && (position.hasOffset() || position.hasFlag(Flag.UNVERIFIED))
+                    ? classifyChange(update, position, commit, offset, resemblesReset && !repeated)
+                    : classifyStart(position, current && suspended);
+            Version version = isForeign(position, commit)
+                    ? Version.of(update.site, update.createRootLineage()).toFallback()
+                    : assignVersion(update, position, commit, kind, current && followsDeletion);
+            addCommit(
+                    update,
+                    position,
+                    commit,
+                    version,
+                    version.fallback() ? PendingCommit.Kind.ADVANCE : kind,
+                    pendingOffset);
+        }
+        position.resetCount = resemblesReset ? Math.min(MAX_RESET_COUNT, position.resetCount + (repeated ? 0 : 1)) : 0;
+        if (commit.stateMissing()) {
+            position.setFlag(Flag.PROVISIONAL, true);
+        }
+        position.state = State.COMMITTED;
+        position.offset = offset;
+        position.metadataHash = commit.metadata().hashCode();
+        position.recordOffset = commit.recordOffset();
+        position.recordTimestampMs = commit.timestampMs();
+        position.lastCommitOffset = offset;
+        position.lastCommitTimeMs = commit.timeMs();
+    }
+
+    /** Returns whether a consumer has committed the position within the activity timeout before {@code timeMs}. */
+    static boolean hasRecentCommit(long lastCommitTimeMs, GroupSettings settings, long timeMs) {
+        return lastCommitTimeMs != 0 && Math.abs(timeMs - lastCommitTimeMs) < settings.activityTimeoutMs();
+    }
+
+    /** Makes {@code commit} the pending commit of {@code position}, and its lineage that of the offset. */
+    static void setPendingCommit(GroupUpdate update, Position position, PendingCommit commit) {
+        PendingCommit previous = position.pendingCommit;
+        Lineage lineage = commit.version().lineage();
+        if (previous == null || !previous.version().equals(commit.version())) {
+            position.earlierCommit = null;
+        } else if (position.earlierCommit == null) {
+            position.earlierCommit = previous;
+        }
+        if (!position.joinLineages().includes(lineage)) {
+            update.requireStore(position);
+        }
+        position.pendingCommit = commit;
+        position.lineage = lineage;
+        position.plannedLineage = null;
+        position.awaitedCheckpoint = null;
+        position.clearFlags(Flag.CONVERTED, Flag.REPLAY_CHECKED, Flag.SEED_SPECULATIVE);
+    }
+
+    /** Returns a version that supersedes every known one, and so ends the conflicts that they show. */
+    static Version createSupersedingVersion(GroupUpdate update, Position position, long timestampMs) {
+        Lineage known = position.joinLineages().join(update.createRootLineage());
+        return Version.of(update.site, known.addRewind(update.site, known, timestampMs));
+    }
+
+    /** Makes the committed offset, which may be a translation, this site's commit with {@code version}. */
+    static void exportOffset(GroupUpdate update, Position position, Version version, long timeMs) {
+        PendingCommit pending = position.pendingCommit;
+        String metadata = position.checkpoints.stream()
+                .map(Checkpoint::metadata)
+                .filter(text -> text.hashCode() == position.metadataHash)
+                .findFirst()
+                .orElse("");
+        setPendingCommit(
+                update,
+                position,
+                pending != null
+                        ? pending.withVersion(version)
+                        : new PendingCommit(
+                                version,
+                                PendingCommit.Kind.REWIND,
+                                position.offset,
+                                OriginPosition.UNKNOWN_EPOCH,
+                                metadata,
+                                timeMs,
+                                false));
+        position.state = State.COMMITTED;
+        position.overlap = null;
+        position.unclamped = null;
+        position.clampedEndOffset = 0;
+    }
+
+    private static void recordActivity(
+            GroupUpdate update, Position position, GroupEvent.Committed commit, boolean followsDeletion) {
+        Group group = update.group;
+        LocalFacts local = update.local;
+        if (followsDeletion && local.hasRemovals) {
+            RemovalRules.resetRemovedPositions(update, position.partition, commit.timestampMs());
+        }
+        local.hasRemovals = false;
+        local.membersUnconfirmedUntilMs = 0;
+        local.movedAway = false;
+        group.facts = group.facts
+                .addActivity(commit.timeMs(), update.settings.getRefreshIntervalMs())
+                .acknowledgeDeletions();
+        if (commit.leaderEpoch() >= 0) {
+            group.facts = group.facts.addTrait(GroupFacts.Trait.COMMITS_EPOCHS);
+        }
+        MemberRules.recordCommit(update, position);
+    }
+
+    /** The members are alive and have not rebalanced, so they have never fetched the translation. */
+    private static void undoOverwrite(GroupUpdate update, Position position) {
+        position.offset = position.lastCommitOffset;
+        position.lineage = position.listCheckpoints(update.site).stream()
+                .map(Checkpoint::getLineage)
+                .findFirst()
+                .orElseGet(update::createRootLineage);
+        position.unclamped = null;
+        position.clearFlags(Flag.OVERWRITTEN, Flag.UNEXPLAINED_REWIND);
+    }
+
+    private static PendingCommit.Kind classifyStart(Position position, boolean suspended) {
+        if (position.state == State.RESET_POLICY && Lineage.ROOT.lacksRewind(position.lineage)) {
+            return PendingCommit.Kind.ADVANCE;
+        }
+        return suspended ? PendingCommit.Kind.RESTART : PendingCommit.Kind.START;
+    }
+
+    private static PendingCommit.Kind classifyChange(
+            GroupUpdate update, Position position, GroupEvent.Committed commit, long offset, boolean resemblesReset) {
+        // Compaction may have removed an unread rewind together with an unverified offset.
+        boolean rewind = offset < position.offset
+                || position.hasFlag(Flag.UNVERIFIED)
+                || position.hasFlag(Flag.UNEXPLAINED_REWIND)
+                || (resemblesReset && isReset(update, position, commit));
+        if (rewind
+                && resemblesReset
+                && offset > position.getCommittedOffset()
+                && commit.adoption() == GroupEvent.Adoption.AFTER_PREFIX_WITHOUT_WORKER) {
+            // After a rollback, MirrorMaker 2 commits only higher offsets, only for empty groups, and while no worker
+            // runs.
+            return PendingCommit.Kind.POSSIBLY_FOREIGN;
+        }
+        return rewind ? PendingCommit.Kind.REWIND : PendingCommit.Kind.ADVANCE;
+    }
+
+    /** Returns whether a forward commit without members and without a leader epoch is an operator's. */
+    private static boolean isReset(GroupUpdate update, Position position, GroupEvent.Committed commit) {
+        if (update.group.facts.distinguishesResets() && position.resetCount < MAX_RESET_COUNT) {
+            return true;
+        }
+        boolean running = position.hasOwnCommit()
+                && hasRecentCommit(position.recordTimestampMs, update.settings, commit.timestampMs());
+        // A higher offset can rewind the group only if another site may be further.
+        return !running
+                && (!position.hasOwnCommit()
+                        || update.select(position).winners().stream()
+                                .anyMatch(winner ->
+                                        !winner.site().equals(update.site) && mayBeFurther(position, winner)));
+    }
+
+    private static boolean mayBeFurther(Position position, Version version) {
+        Checkpoint other = position.findCheckpoint(version.site(), version.lineage());
+        Checkpoint own = position.checkpoints.stream()
+                .filter(checkpoint -> !checkpoint.getSite().equals(version.site())
+                        && checkpoint.getLineage().equals(position.lineage))
+                .max(Comparator.comparingLong(
+                        checkpoint -> checkpoint.progress().position().offset()))
+                .orElse(null);
+        return other == null
+                || own == null
+                || position.resetCount == 1
+                || position.lineage.lacksRewind(version.lineage())
+                || other.progress().position().offset()
+                        > own.progress().position().offset();
+    }
+
+    private static boolean isForeign(Position position, GroupEvent.Committed commit) {
+        return commit.adoption() == GroupEvent.Adoption.UNADOPTED_COPY
+                || (commit.adoption() == GroupEvent.Adoption.IN_PREFIX
+                        && commit.leaderEpoch() < 0
+                        && position.checkpoints.isEmpty());
+    }
+
+    private static Version assignVersion(
+            GroupUpdate update,
+            Position position,
+            GroupEvent.Committed commit,
+            PendingCommit.Kind kind,
+            boolean followsDeletion) {
+        String site = update.site;
+        long timestampMs = commit.timestampMs();
+        Selection selection = update.select(position);
+        if (kind == PendingCommit.Kind.START || kind == PendingCommit.Kind.RESTART) {
+            return followsDeletion && RemovalRules.canReset(update, position)
+                    ? RemovalRules.createRestartVersion(update, position, timestampMs)
+                    : Version.of(site, update.createRootLineage().addStart(site, timestampMs));
+        }
+        if (selection.isConflict() && !selection.includesSite(site)) {
+            return declareConflict(update, position, selection.participants(), timestampMs);
+        }
+        boolean followsOwner = selection.isIndependent() && !selection.isConflict() && position.hasTranslation();
+        if (selection.decided() || followsOwner) {
+            return createSupersedingVersion(update, position, timestampMs);
+        }
+        Lineage lineage = position.lineage;
+        if (kind == PendingCommit.Kind.ADVANCE
+                && position.hasFlag(Flag.UNFETCHED)
+                && commit.offset() > position.offset) {
+            // Members that found no offset do not replay the rewinds of a later translation, which still supersede
+            // their run.
+            lineage = position.hasFlag(Flag.REACHED) ? lineage.withoutRewinds() : lineage;
+        }
+        List<String> conflictSites = List.of();
+        for (Version own : position.listVersions()) {
+            if (own.site().equals(site)) {
+                lineage = own.fallback() ? lineage.join(own.lineage()) : lineage;
+                conflictSites = selection.isIndependent() ? own.conflictSites() : List.of();
+            }
+        }
+        if (kind != PendingCommit.Kind.ADVANCE) {
+            lineage = lineage.addRewind(site, position.joinLineages(), timestampMs);
+        } else if (!selection.isIndependent() && position.hasOwnCommit()) {
+            Version timedOut = checkOverlap(update, position, selection, commit);
+            if (timedOut != null) {
+                return timedOut;
+            }
+        }
+        return Version.of(site, lineage).withConflict(conflictSites);
+    }
+
+    /** Returns the version of an advance that proves a conflict or overrides a rewind, otherwise null. */
+    private static @Nullable Version checkOverlap(
+            GroupUpdate update, Position position, Selection selection, GroupEvent.Committed commit) {
+        Version rewind = findMissedRewind(position, selection);
+        if (rewind == null && position.overlap == null) {
+            return null;
+        }
+        long timeMs = commit.timeMs();
+        long maxOverlapMs = update.settings.maxOverlapMs();
+        Overlap overlap = position.overlap == null ? Overlap.start(timeMs) : position.overlap.addLocalAdvance();
+        List<String> independentSites = overlap.listIndependentSites(maxOverlapMs);
+        boolean timedOut = timeMs - overlap.remoteChangeMs() >= maxOverlapMs;
+        position.overlap = timedOut || !independentSites.isEmpty() ? null : overlap;
+        if (!independentSites.isEmpty()) {
+            return declareConflict(update, position, independentSites, commit.timestampMs());
+        }
+        if (rewind == null || !timedOut) {
+            return null;
+        }
+        update.local.overriddenRewind = new LocalFacts.OverriddenRewind(position.partition, rewind.site(), timeMs);
+        update.changePositions(position.partition, idle -> overrideIdlePosition(update, idle, timeMs));
+        return createSupersedingVersion(update, position, commit.timestampMs());
+    }
+
+    private static @Nullable Version findMissedRewind(Position position, Selection selection) {
+        return selection.winners().stream()
+                .filter(winner -> position.lineage.lacksRewind(winner.lineage()))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Extends an override to a position of the running group whose rewind arrived about as long ago. */
+    private static void overrideIdlePosition(GroupUpdate update, Position position, long timeMs) {
+        Selection selection = update.select(position);
+        boolean running =
+                update.isSubscribed(position) || hasRecentCommit(position.lastCommitTimeMs, update.settings, timeMs);
+        if (!position.hasOffset()
+                || !running
+                || selection.isIndependent()
+                || findMissedRewind(position, selection) == null) {
+            return;
+        }
+        if (position.overlap == null) {
+            position.overlap = Overlap.start(timeMs);
+        } else if (timeMs - position.overlap.remoteChangeMs() >= update.settings.maxOverlapMs() / 2) {
+            exportOffset(update, position, createSupersedingVersion(update, position, timeMs), timeMs);
+        }
+    }
+
+    private static Version declareConflict(
+            GroupUpdate update, Position position, List<String> otherSites, long timestampMs) {
+        return createSupersedingVersion(update, position, timestampMs)
+                .withConflict(Stream.concat(otherSites.stream(), Stream.of(update.site))
+                        .toList());
+    }
+
+    private static void addCommit(
+            GroupUpdate update,
+            Position position,
+            GroupEvent.Committed commit,
+            Version version,
+            PendingCommit.Kind kind,
+            long offset) {
+        PendingCommit previous = position.pendingCommit;
+        boolean continuesStart = previous != null
+                && position.hasOwnCommit()
+                && previous.kind() == PendingCommit.Kind.START
+                && kind == PendingCommit.Kind.ADVANCE;
+        if (position.unclamped != null) {
+            position.clampedEndOffset = position.unclamped.offset();
+        }
+        if (kind != PendingCommit.Kind.ADVANCE) {
+            position.clampedEndOffset = 0;
+        }
+        if (kind != PendingCommit.Kind.ADVANCE || (commit.leaderEpoch() < 0 && offset != position.offset)) {
+            position.unclamped = null;
+        }
+        setPendingCommit(
+                update,
+                position,
+                new PendingCommit(
+                        version,
+                        continuesStart ? PendingCommit.Kind.START : kind,
+                        offset,
+                        commit.leaderEpoch(),
+                        MetadataPolicy.selectMetadata(commit.metadata(), update.settings),
+                        commit.timestampMs(),
+                        commit.transactional()));
+        position.setFlag(Flag.USED, true);
+        position.clearFlags(
+                Flag.CONFIRMED,
+                Flag.REACHED,
+                Flag.REFRESH_DUE,
+                Flag.RESET_DUE,
+                Flag.UNVERIFIED,
+                Flag.UNEXPLAINED_REWIND,
+                Flag.UNFETCHED,
+                Flag.MOVE_ACCEPTED);
+    }
+}

@@ -1,0 +1,241 @@
+package io.sitemirror.worker.position.core;
+
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.offsetsync.LocalPosition;
+import io.sitemirror.worker.offsetsync.OriginGap;
+import io.sitemirror.worker.position.core.Position.Flag;
+import io.sitemirror.worker.position.core.Position.State;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the events that depend on lookups in the local log: topic checks, and commits in origin coordinates. */
+public final class ConversionPlanner {
+    private final Group group;
+    private final Position position;
+    private final LogView log;
+    private final String site;
+
+    private ConversionPlanner(Group group, int index, LogView log) {
+        this.group = group;
+        this.log = log;
+        position = group.readPosition(index);
+        site = group.settings.site();
+    }
+
+    /** Returns the next event for the position at {@code index}, or null if there is none or a lookup is pending. */
+    public static @Nullable GroupEvent planConversion(Group group, int index, LogView log) {
+        return group.settings.included() ? new ConversionPlanner(group, index, log).findConversion() : null;
+    }
+
+    /** Returns an event if the copy has learned more about this site's checkpoint since its conversion, otherwise null. */
+    public static @Nullable GroupEvent planCorrection(Group group, int index, LogView log) {
+        return group.settings.included() && log.findTopic() != null
+                ? new ConversionPlanner(group, index, log).findCorrection()
+                : null;
+    }
+
+    private @Nullable GroupEvent findConversion() {
+        PendingCommit pending = position.pendingCommit;
+        boolean unchecked = position.hasFlag(Flag.REMOVAL_UNCHECKED);
+        if (pending == null && !unchecked) {
+            return log.findTopic() == null ? null : observeLogStart();
+        }
+        Uuid topicId = log.findTopicId();
+        if (topicId == null || (topicId.equals(Uuid.ZERO_UUID) && !unchecked)) {
+            return null;
+        }
+        Uuid formerId = position.topicId;
+        if (pending != null && formerId != null && !formerId.equals(Uuid.ZERO_UUID) && !formerId.equals(topicId)) {
+            if (position.state == State.DELETED || position.state == State.EXPIRED) {
+                return convertRemovedCommit(pending, formerId, topicId);
+            }
+            if (!unchecked
+                    && pending.kind() != PendingCommit.Kind.START
+                    && position.hasOwnCommit()
+                    && pending.timestampMs() <= log.getObservedCreationTimeMs()) {
+                // The commit is one in the former topic, whose tombstone has not been read yet.
+                return new GroupEvent.Converted(position.partition, pending, pending.version(), position.offset, null);
+            }
+        }
+        if (pending == null || unchecked || !topicId.equals(formerId)) {
+            return new GroupEvent.TopicChecked(position.partition, topicId);
+        }
+        GroupEvent converted = convertCommit(pending);
+        return converted != null || position.earlierCommit == null ? converted : convertCommit(position.earlierCommit);
+    }
+
+    /** Converts the last commit in the topic {@code formerId}, which has been deleted. */
+    private @Nullable GroupEvent convertRemovedCommit(PendingCommit commit, Uuid formerId, Uuid topicId) {
+        List<OriginGap> gaps = listPreviousCheckpoints().stream()
+                .map(Checkpoint::progress)
+                .max(Comparator.comparingLong(progress -> progress.position().offset()))
+                .map(Progress::gaps)
+                .orElse(null);
+        Progress progress = null;
+        if (commit.offset() != PendingCommit.LOG_END && commit.kind() != PendingCommit.Kind.POSSIBLY_FOREIGN) {
+            long offset = Math.max(0, commit.offset());
+            if (log.isCopyName()) {
+                List<Progress> results =
+                        topicId.equals(Uuid.ZERO_UUID) ? null : log.convertDeletedOffset(formerId, offset);
+                if (results == null) {
+                    return null;
+                }
+                progress = results.isEmpty()
+                        ? null
+                        : results.get(0).addPassedLosses(Objects.requireNonNullElse(gaps, List.of()));
+            } else {
+                // Neither the leader epoch nor the offset can be checked against the log.
+                OriginPosition origin = new OriginPosition(formerId, commit.leaderEpoch(), offset);
+                progress = new Progress(origin, Progress.UNKNOWN_HISTORY, false, gaps, OriginPosition.UNKNOWN_EPOCH);
+            }
+        }
+        return createEvent(commit, commit.version(), commit.offset(), progress);
+    }
+
+    private @Nullable GroupEvent convertCommit(PendingCommit commit) {
+        TopicView topic = log.findTopic();
+        if (topic == null) {
+            return null;
+        }
+        long offset = commit.offset();
+        if (commit.kind() == PendingCommit.Kind.RESET_POLICY && offset == 0) {
+            return createEvent(commit, commit.version(), offset, Progress.createStart(topic, site));
+        }
+        if (offset == PendingCommit.LOG_START) {
+            // While the log start is unknown, offset 0 is converted, which passes no record either.
+            offset = Math.max(0, log.findLogStart());
+        } else if (offset == PendingCommit.LOG_END) {
+            LocalPosition end = log.toLocal(new OriginPosition(topic.originId(), OriginPosition.UNKNOWN_EPOCH, offset));
+            if (end == null) {
+                return null;
+            }
+            offset = end.offset();
+        }
+        Progress progress = commit.kind() == PendingCommit.Kind.RESET_POLICY
+                ? log.convertCommit(
+                        offset, commit.leaderEpoch(), commit.timestampMs(), OriginPosition.UNKNOWN_EPOCH, List.of())
+                : new GapFinder(group, position, log, commit, listPreviousCheckpoints()).convertOffset(offset);
+        if (progress == null) {
+            return null;
+        }
+        if (commit.kind() == PendingCommit.Kind.POSSIBLY_FOREIGN) {
+            Progress before = log.convertCommit(
+                    offset - 1, commit.leaderEpoch(), commit.timestampMs(), OriginPosition.UNKNOWN_EPOCH, List.of());
+            if (before == null) {
+                return null;
+            }
+            if (before.position().equals(progress.position())) {
+                return new GroupEvent.Converted(position.partition, commit, createContinuingVersion(), offset, null);
+            }
+        }
+        if (!progress.exact() && !commit.version().fallback() && log.isAmongAdoptedRecords(offset)) {
+            log.locateAdoptedCommit(offset);
+        }
+        return createEvent(
+                commit,
+                followsRecreation(commit, topic) ? createContinuingVersion() : commit.version(),
+                offset,
+                progress);
+    }
+
+    /** A commit below this site's checkpoint of its lineage repeats records, as in a recreated copy or after a restore. */
+    private GroupEvent createEvent(PendingCommit commit, Version version, long offset, @Nullable Progress progress) {
+        Checkpoint own = position.findCheckpoint(site, version.lineage());
+        boolean repeats = progress != null
+                && own != null
+                && own.version().equals(version.withRevision(own.version().revision()))
+                && own.progress().position().offset() > progress.position().offset()
+                && (own.progress().position().equals(position.unclamped)
+                        || (progress.exact()
+                                && Objects.equals(
+                                        progress.gaps(), own.progress().gaps())
+                                && !own.progress().isInLostTail()
+                                && log.hasReached(own.progress(), progress)));
+        return new GroupEvent.Converted(position.partition, commit, version, offset, repeats ? null : progress);
+    }
+
+    /**
+     * Returns whether {@code commit} found no offset only because its topic was recreated. The site translates the former
+     * checkpoints to the new log's start, so the commit continues them even if it precedes that translation.
+     */
+    private boolean followsRecreation(PendingCommit commit, TopicView topic) {
+        List<Checkpoint> previous = listPreviousCheckpoints();
+        return commit.kind() == PendingCommit.Kind.START
+                && !previous.isEmpty()
+                && (position.hasFlag(Flag.TOPIC_REPLACED)
+                        || (topic.originSite().equals(site)
+                                && previous.stream()
+                                        .map(checkpoint ->
+                                                checkpoint.progress().position().topicId())
+                                        .noneMatch(topic.originId()::equals)));
+    }
+
+    private Version createContinuingVersion() {
+        List<Version> previous =
+                listPreviousCheckpoints().stream().map(Checkpoint::version).toList();
+        return Version.of(site, Selection.joinLineages(previous).join(Lineage.createRoot(group.facts.generation())))
+                .withConflict(previous.stream()
+                        .flatMap(version -> version.conflictSites().stream())
+                        .toList());
+    }
+
+    /** Returns the checkpoints that were current before the pending commit. */
+    private List<Checkpoint> listPreviousCheckpoints() {
+        List<Version> versions =
+                position.checkpoints.stream().map(Checkpoint::version).toList();
+        return position.listCheckpoints(Selection.of(versions, group.settings).listCandidates(site));
+    }
+
+    private @Nullable GroupEvent observeLogStart() {
+        if (!position.hasOwnCommit() || position.pendingCommit != null) {
+            return null;
+        }
+        long logStartOffset = log.watchLogStart(position.offset);
+        Position.DeletedRange known = position.deletedRange;
+        boolean unchanged =
+                known == null ? position.offset >= logStartOffset : position.offset < known.logStartOffset();
+        return unchanged
+                ? null
+                : new GroupEvent.LogStartObserved(position.partition, logStartOffset, log.getCurrentTimeMs());
+    }
+
+    private @Nullable GroupEvent findCorrection() {
+        GroupEvent observed = observeLogStart();
+        TopicView topic = Objects.requireNonNull(log.findTopic());
+        if (observed != null
+                || position.pendingCommit != null
+                || topic.originSite().equals(site)) {
+            return observed;
+        }
+        Checkpoint converted = position.findConvertedCheckpoint(site);
+        for (Checkpoint own : position.listCheckpoints(site)) {
+            List<OriginGap> copyGaps = Objects.requireNonNullElse(log.findGaps(), List.of());
+            // Without its offset, the checkpoint may be of a deleted copy, which had other losses.
+            Progress progress = own.equals(converted) ? own.progress().addPassedLosses(copyGaps) : own.progress();
+            progress = progress.markLostTail(copyGaps);
+            if (own.equals(converted) && !own.version().fallback() && log.isAmongAdoptedRecords(position.offset)) {
+                progress = advanceAdoptedCommit(progress);
+            }
+            if (!progress.equals(own.progress())) {
+                return new GroupEvent.ProgressCorrected(position.partition, own, progress);
+            }
+        }
+        return null;
+    }
+
+    /** Converts a commit among adopted records again, because the origin may have located it. */
+    private Progress advanceAdoptedCommit(Progress progress) {
+        OriginPosition located = log.toOrigin(position.offset);
+        if (located == null) {
+            return progress;
+        }
+        log.locateAdoptedCommit(position.offset);
+        return located.topicId().equals(progress.position().topicId())
+                        && located.offset() > progress.position().offset()
+                ? progress.withOffset(located.offset())
+                : progress;
+    }
+}

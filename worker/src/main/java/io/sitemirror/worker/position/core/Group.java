@@ -1,0 +1,157 @@
+package io.sitemirror.worker.position.core;
+
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.position.core.Position.Flag;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One site's state of one group. Only {@link GroupMachine} changes it. A position keeps its index until it
+ * is removed. A subclass can add the queues and other state of its owner.
+ */
+public class Group {
+    final PositionTable table = new PositionTable();
+    GroupSettings settings;
+    GroupFacts facts = GroupFacts.EMPTY;
+    LocalFacts local = new LocalFacts();
+
+    /** The number of changes that had to be durable before their effects, and how many of those are. */
+    int revision;
+
+    int storedRevision;
+
+    /** The revision that must be durable before {@link #facts} are exported. */
+    int factsRevision;
+
+    /** The positions with {@link Flag#REMOVAL_UNCHECKED} and {@link Flag#USED}, which may turn out to be a deletion. */
+    int uncheckedRemovalCount;
+
+    int seedCount;
+    int speculativeSeedCount;
+
+    private final String name;
+
+    /** Creates a group of which the site learns at {@code timeMs}. */
+    public Group(String name, GroupSettings settings, long timeMs) {
+        this.name = name;
+        this.settings = settings;
+        local.startTimeMs = timeMs;
+    }
+
+    public final String getName() {
+        return name;
+    }
+
+    public final GroupSettings getSettings() {
+        return settings;
+    }
+
+    public final GroupFacts getFacts() {
+        return facts;
+    }
+
+    public final LocalFacts readLocalFacts() {
+        return local.copy();
+    }
+
+    /** Returns the index of the position in {@code partition}, or -1. */
+    public final int findIndex(TopicPartition partition) {
+        return table.findIndex(partition);
+    }
+
+    /** Returns a number above every index. */
+    public final int getIndexLimit() {
+        return table.getIndexLimit();
+    }
+
+    public final boolean hasPosition(int index) {
+        return table.hasRow(index);
+    }
+
+    public final int getPositionCount() {
+        return table.getRowCount();
+    }
+
+    public final TopicPartition getPartition(int index) {
+        return table.getPartition(index);
+    }
+
+    public final long getRecordOffset(int index) {
+        return table.getValue(index, PositionTable.RECORD_OFFSET);
+    }
+
+    /** Returns the offset that the broker holds, or {@link Position#NO_OFFSET}. */
+    public final long getCommittedOffset(int index) {
+        return table.hasOffset(index) ? table.getValue(index, PositionTable.OFFSET) : Position.NO_OFFSET;
+    }
+
+    /** See {@link Position#unclamped}. */
+    public final @Nullable OriginPosition getUnclamped(int index) {
+        return table.findUnclamped(index);
+    }
+
+    public final Position readPosition(int index) {
+        return table.readRow(index);
+    }
+
+    public final List<Position> readPositions() {
+        return IntStream.range(0, getIndexLimit())
+                .filter(table::hasRow)
+                .mapToObj(table::readRow)
+                .toList();
+    }
+
+    /** Returns the argument of {@link GroupEvent.Stored} for the current state. */
+    public final int getRevision() {
+        return revision;
+    }
+
+    /** Returns whether no export or translation of the position waits for the store. */
+    public final boolean isStored(int index) {
+        return table.getDetails(index).requiredRevision() <= storedRevision;
+    }
+
+    /** Returns whether {@link ConversionPlanner#planConversion} has work left. */
+    public final boolean needsConversion(int index) {
+        return table.getDetails(index).pendingCommit() != null || table.hasFlag(index, Flag.REMOVAL_UNCHECKED);
+    }
+
+    /** Returns the number of positions that have a seed, or a {@code speculative} one. */
+    public final int countSeeds(boolean speculative) {
+        return speculative ? speculativeSeedCount : seedCount;
+    }
+
+    /** Returns whether the group's offsets may have expired or were deleted, so that no site restores or seeds them. */
+    public final boolean isSuspended(long timeMs) {
+        return facts.hasPendingDeletion()
+                || (facts.activeUntilMs() != 0 && timeMs - facts.activeUntilMs() > settings.offsetRetentionMs());
+    }
+
+    /**
+     * Returns this site's checkpoints, or none while they must not leave it.
+     *
+     * @param firstImportExpected see {@link LogView#isFirstImportExpected}
+     */
+    public final List<Checkpoint> listExports(int index, boolean firstImportExpected) {
+        boolean provisional = table.hasFlag(index, Flag.PROVISIONAL);
+        if (!settings.included() || !isStored(index) || (provisional && firstImportExpected)) {
+            return List.of();
+        }
+        List<Checkpoint> exports = new ArrayList<>(1);
+        for (int slot = table.countCheckpoints(index) - 1; slot >= 0; slot--) {
+            if (table.getVersion(index, slot).site().equals(settings.site())) {
+                exports.add(table.readCheckpoint(index, slot));
+            }
+        }
+        return exports;
+    }
+
+    /** Returns the facts, or null while they must not leave this site. Those of a group without a commit never do. */
+    public final @Nullable GroupFacts findExportedFacts() {
+        boolean known = facts.activeUntilMs() != 0 || facts.generation() != 0;
+        return settings.included() && known && factsRevision <= storedRevision ? facts : null;
+    }
+}

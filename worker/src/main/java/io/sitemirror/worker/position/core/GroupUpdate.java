@@ -1,0 +1,179 @@
+package io.sitemirror.worker.position.core;
+
+import io.sitemirror.worker.position.core.Position.Flag;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/** The changes that one event makes to a group. It derives the listener's notifications by comparing states. */
+final class GroupUpdate {
+    private static final int UNCHECKED_REMOVAL = Position.toMask(Flag.REMOVAL_UNCHECKED, Flag.USED);
+
+    final Group group;
+    final LocalFacts local;
+    final GroupSettings settings;
+    final String site;
+
+    private final GroupListener listener;
+    private final GroupFacts formerFacts;
+    private final LocalFacts formerLocal;
+    private final int formerUncheckedCount;
+    private int groupChanges;
+
+    GroupUpdate(Group group, GroupListener listener) {
+        this.group = group;
+        this.listener = listener;
+        local = group.local;
+        settings = group.settings;
+        site = settings.site();
+        formerFacts = group.facts;
+        formerLocal = local.copy();
+        formerUncheckedCount = group.uncheckedRemovalCount;
+    }
+
+    /** Returns the position in {@code partition}, or a new one that {@link #write} adds. */
+    Position read(TopicPartition partition) {
+        int index = group.findIndex(partition);
+        if (index >= 0) {
+            return group.readPosition(index);
+        }
+        Position position = new Position(partition);
+        position.lineage = createRootLineage();
+        return position;
+    }
+
+    Lineage createRootLineage() {
+        return Lineage.createRoot(group.facts.generation());
+    }
+
+    boolean isSubscribed(Position position) {
+        return local.memberTopics.contains(position.partition.topic());
+    }
+
+    Selection select(Position position) {
+        return Selection.of(position.listVersions(), settings);
+    }
+
+    /** Withholds the exports and translations of {@code position} until its next state is durable. */
+    void requireStore(Position position) {
+        position.requiredRevision = ++group.revision;
+    }
+
+    void requireFactsStore() {
+        group.factsRevision = ++group.revision;
+        groupChanges |= GroupListener.STORE | GroupListener.STORE_AT_ONCE;
+    }
+
+    void addGroupChanges(int changes) {
+        groupChanges |= changes;
+    }
+
+    /** Applies {@code change} to every position except that in {@code skipped}, which the caller is changing. */
+    void changePositions(@Nullable TopicPartition skipped, Consumer<Position> change) {
+        for (Position position : group.readPositions()) {
+            if (!position.partition.equals(skipped)) {
+                change.accept(position);
+                write(position);
+            }
+        }
+    }
+
+    void notifyPositions(int changes) {
+        IntStream.range(0, group.getIndexLimit())
+                .filter(group::hasPosition)
+                .forEach(index -> listener.onChange(group, index, changes));
+    }
+
+    void write(Position position) {
+        write(position, 0, 0);
+    }
+
+    /** Writes {@code position}, and reports its changes with {@code addedChanges} and without {@code omittedChanges}. */
+    void write(Position position, int addedChanges, int omittedChanges) {
+        int index = group.findIndex(position.partition);
+        Position former = index < 0 ? new Position(position.partition) : group.readPosition(index);
+        if (index < 0) {
+            index = group.table.addRow(position);
+            groupChanges |= GroupListener.SEED;
+        } else {
+            group.table.writeRow(index, position);
+        }
+        countFlags(former, -1);
+        countFlags(position, 1);
+        int changes = (findChanges(former, position) | addedChanges) & ~omittedChanges;
+        if (changes != 0) {
+            listener.onChange(group, index, changes);
+        }
+    }
+
+    void remove(Position position) {
+        int index = group.findIndex(position.partition);
+        write(new Position(position.partition), 0, GroupListener.PLAN | GroupListener.EXPORT);
+        listener.onChange(group, index, GroupListener.REMOVED | GroupListener.STORE);
+        group.table.removeRow(index);
+    }
+
+    /** Reports the changes of the group's own state. */
+    void finish() {
+        GroupFacts facts = group.facts;
+        if (!facts.equals(formerFacts)) {
+            groupChanges |= GroupListener.STORE | GroupListener.EXPORT;
+            boolean resumed = facts.activeUntilMs() - formerFacts.activeUntilMs() > settings.offsetRetentionMs();
+            if (resumed || facts.hasPendingDeletion() != formerFacts.hasPendingDeletion()) {
+                notifyPositions(GroupListener.PLAN);
+            }
+            groupChanges |= GroupListener.SEED;
+        } else {
+            group.facts = formerFacts;
+        }
+        if (formerUncheckedCount > 0 && group.uncheckedRemovalCount == 0) {
+            notifyPositions(GroupListener.PLAN);
+            groupChanges |= GroupListener.SEED;
+        }
+        if (!local.listValues().equals(formerLocal.listValues())) {
+            groupChanges |= GroupListener.STORE | GroupListener.SEED;
+        }
+        if (local.movedAway != formerLocal.movedAway && local.membersUnconfirmedUntilMs != 0) {
+            notifyPositions(GroupListener.PLAN);
+        }
+        if (groupChanges != 0) {
+            listener.onChange(group, GroupListener.GROUP_INDEX, groupChanges);
+        }
+    }
+
+    private void countFlags(Position position, int count) {
+        group.uncheckedRemovalCount += (position.flags & UNCHECKED_REMOVAL) == UNCHECKED_REMOVAL ? count : 0;
+        group.seedCount += position.hasFlag(Flag.SEEDED) ? count : 0;
+        group.speculativeSeedCount += position.hasFlag(Flag.SEED_SPECULATIVE) ? count : 0;
+    }
+
+    private int findChanges(Position former, Position position) {
+        int changes = former.listStoredValues().equals(position.listStoredValues())
+                ? 0
+                : GroupListener.STORE | GroupListener.PLAN;
+        if (position.requiredRevision > former.requiredRevision) {
+            changes |= GroupListener.STORE | GroupListener.STORE_AT_ONCE;
+        }
+        if (position.requiredRevision < former.requiredRevision
+                || former.hasFlag(Flag.PROVISIONAL) != position.hasFlag(Flag.PROVISIONAL)) {
+            changes |= GroupListener.EXPORT | GroupListener.PLAN;
+        }
+        if (!former.listCheckpoints(site).equals(position.listCheckpoints(site))) {
+            changes |= GroupListener.EXPORT;
+        }
+        if ((position.pendingCommit != null && !position.pendingCommit.equals(former.pendingCommit))
+                || (position.hasFlag(Flag.REMOVAL_UNCHECKED) && !former.hasFlag(Flag.REMOVAL_UNCHECKED))) {
+            changes |= GroupListener.CONVERT;
+        }
+        if (!Objects.equals(former.unclamped, position.unclamped)
+                || (position.unclamped != null && former.offset != position.offset)) {
+            changes |= GroupListener.STORE_UNCLAMPED;
+        }
+        if (former.checkpoints.isEmpty() != position.checkpoints.isEmpty()) {
+            groupChanges |= GroupListener.SEED;
+        }
+        return changes;
+    }
+}

@@ -1,0 +1,156 @@
+package io.sitemirror.worker.position.core;
+
+import io.sitemirror.worker.position.core.Position.Flag;
+import io.sitemirror.worker.position.core.Position.State;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Merges what other sites send. Import, relay and return are one operation. */
+final class ImportRules {
+    private ImportRules() {}
+
+    static void mergeFacts(GroupUpdate update, GroupFacts received) {
+        Group group = update.group;
+        boolean deleted = received.generation() > group.facts.generation();
+        group.facts = group.facts.merge(received);
+        if (deleted) {
+            update.requireFactsStore();
+            update.local.seeded = false;
+            update.local.runTopics = update.local.memberTopics;
+            update.changePositions(null, position -> discardGeneration(update, position));
+        }
+        if (!group.facts.equals(received)) {
+            update.addGroupChanges(GroupListener.RETURN);
+        }
+    }
+
+    static void receiveCheckpoint(GroupUpdate update, GroupEvent.CheckpointReceived event) {
+        Checkpoint received = event.checkpoint();
+        Group group = update.group;
+        long generation = received.getLineage().generation();
+        if (generation != group.facts.generation()) {
+            mergeFacts(update, GroupFacts.createEmpty(generation));
+        }
+        if (generation < group.facts.generation()) {
+            return;
+        }
+        if (group.facts.activeUntilMs() == 0) {
+            group.facts = group.facts.addActivity(event.timeMs(), update.settings.getRefreshIntervalMs());
+        }
+        Position position = update.read(event.partition());
+        List<Checkpoint> former = position.checkpoints;
+        Checkpoint previous = position.findCheckpoint(received.getSite(), received.getLineage());
+        Checkpoint converted = position.findConvertedCheckpoint(update.site);
+        boolean newRewind = position.joinLineages().lacksRewind(received.getLineage());
+        position.checkpoints = Checkpoint.merge(former, received);
+        if (received.getSite().equals(update.site)) {
+            regainCheckpoint(update, position, converted, received);
+        }
+        int changes = position.checkpoints.contains(received) ? 0 : GroupListener.RETURN;
+        if (!position.checkpoints.equals(former)) {
+            recordChange(update, position, previous, event);
+            if (newRewind && !position.lineage.isUnrelated(received.getLineage())) {
+                position.clearFlags(Flag.UNEXPLAINED_REWIND);
+            }
+            // One check per advance could postpone the first translation forever.
+            changes |= !position.hasOffset() && isNewHistory(previous, received) ? GroupListener.CHECK_TOPIC : 0;
+            if (previous == null || !previous.version().equals(received.version())) {
+                changes |= GroupListener.STORE_AT_ONCE;
+            }
+        }
+        update.write(position, changes, 0);
+    }
+
+    private static boolean isNewHistory(@Nullable Checkpoint previous, Checkpoint received) {
+        return previous == null
+                || !previous.progress()
+                        .position()
+                        .topicId()
+                        .equals(received.progress().position().topicId());
+    }
+
+    private static void recordChange(
+            GroupUpdate update, Position position, @Nullable Checkpoint previous, GroupEvent.CheckpointReceived event) {
+        Checkpoint received = event.checkpoint();
+        boolean lacksRewind = position.lineage.lacksRewind(received.getLineage());
+        if (lacksRewind || update.select(position).isIndependent()) {
+            position.unclamped = null;
+            position.clampedEndOffset = 0;
+        }
+        if (!received.version().seed()) {
+            position.clearFlags(Flag.SEEDED, Flag.SEED_SPECULATIVE);
+        }
+        if (received.version().fallback()) {
+            return;
+        }
+        boolean remote = !received.getSite().equals(update.site);
+        update.local.movedAway |= remote;
+        if (position.hasOwnCommit() || (lacksRewind && position.hasOffset() && update.isSubscribed(position))) {
+            long timeMs = event.timeMs();
+            Overlap overlap = position.overlap == null ? Overlap.start(timeMs) : position.overlap;
+            boolean advance = remote
+                    && previous != null
+                    && !previous.progress()
+                            .position()
+                            .equals(received.progress().position());
+            position.overlap = advance
+                    ? overlap.addRemoteAdvance(received.getSite(), timeMs, update.settings.maxOverlapMs())
+                    : overlap.addRemoteChange(timeMs);
+        }
+    }
+
+    /** Relates the local commit, whose checkpoint was {@code converted}, to a checkpoint that this site had exported. */
+    private static void regainCheckpoint(
+            GroupUpdate update, Position position, @Nullable Checkpoint converted, Checkpoint returned) {
+        boolean provisional = position.hasFlag(Flag.PROVISIONAL);
+        // The log is intact, so its last offset continues the returned one. Otherwise only the starts can be unstored.
+        boolean continues = provisional
+                || (!position.lineage.lacksRewind(returned.getLineage())
+                        && !position.lineage.isUnrelated(returned.getLineage()));
+        if (!position.hasOwnCommit() || !continues) {
+            return;
+        }
+        Lineage lineage = position.lineage.join(returned.getLineage());
+        List<String> conflictSites =
+                returned.getLineage().includes(lineage) ? returned.version().conflictSites() : List.of();
+        Version version = Version.of(update.site, lineage).withConflict(conflictSites);
+        if (!lineage.equals(position.lineage) && position.pendingCommit != null) {
+            position.pendingCommit = position.pendingCommit.toAdvance(version);
+            position.earlierCommit = null;
+        }
+        position.lineage = lineage;
+        if (converted != null
+                && !(position.checkpoints.contains(converted)
+                        && converted.getLineage().equals(lineage))) {
+            Checkpoint current = position.findCheckpoint(update.site, lineage);
+            if (current == null || mayBeFurther(converted.progress(), current.progress())) {
+                CheckpointRules.putCheckpoint(update, position, converted.withVersion(version));
+            } else if (!current.progress()
+                    .position()
+                    .equals(converted.progress().position())) {
+                position.clearFlags(Flag.CONVERTED);
+            }
+        }
+    }
+
+    private static boolean mayBeFurther(Progress progress, Progress other) {
+        return progress.position().topicId().equals(other.position().topicId())
+                && progress.position().offset() > other.position().offset();
+    }
+
+    private static void discardGeneration(GroupUpdate update, Position position) {
+        position.checkpoints = List.of();
+        position.pendingCommit = null;
+        position.earlierCommit = null;
+        position.awaitedCheckpoint = null;
+        position.plannedLineage = null;
+        position.overlap = null;
+        position.unclamped = null;
+        position.clampedEndOffset = 0;
+        position.flags &= Position.toMask(Flag.UNVERIFIED);
+        if (!position.hasOffset() && !position.hasFlag(Flag.UNVERIFIED)) {
+            position.state = State.ABSENT;
+            position.lineage = update.createRootLineage();
+        }
+    }
+}

@@ -1,0 +1,167 @@
+package io.sitemirror.worker.position.core;
+
+import io.sitemirror.worker.offsetsync.LocalPosition;
+import io.sitemirror.worker.position.core.Position.Flag;
+import io.sitemirror.worker.position.core.Position.State;
+import io.sitemirror.worker.position.model.TranslationState;
+import java.util.Objects;
+import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
+
+/** Decides which offset a position should have at this site, and whether it may be committed now. */
+public final class OffsetPlanner {
+    private static final OffsetPlan NOTHING = new OffsetPlan.Keep(TranslationState.NONE, "", null);
+
+    private OffsetPlanner() {}
+
+    /** Returns what the position at {@code index} needs. It changes nothing, so commands and the committer get one answer. */
+    public static OffsetPlan planOffset(Group group, int index, LogView log) {
+        Position position = group.readPosition(index);
+        GroupSettings settings = group.settings;
+        if (!settings.included()) {
+            return NOTHING;
+        }
+        if (position.hasOffset()
+                && position.lineage.generation() < group.facts.generation()
+                && position.checkpoints.isEmpty()) {
+            return isActive(group, index, log) ? createActivityWait(group, index, log, "") : new OffsetPlan.Delete();
+        }
+        if (!position.hasOffset() && position.state != State.RESET_POLICY) {
+            if (position.hasFlag(Flag.REMOVAL_UNCHECKED) || group.uncheckedRemovalCount > 0) {
+                return new OffsetPlan.Wait(OffsetPlan.Reason.LOOKUP, "");
+            }
+            if (group.isSuspended(log.getCurrentTimeMs())) {
+                return NOTHING;
+            }
+        }
+        CheckpointSelector selector = new CheckpointSelector(group, position, log);
+        String site = settings.site();
+        if (selector.keepsLocalOffset()) {
+            return new OffsetPlan.Keep(TranslationState.LOCAL, site, null);
+        }
+        if (!selector.hasCandidates() && !position.hasFlag(Flag.SEEDED)) {
+            return NOTHING;
+        }
+        String source = selector.getSource();
+        if (log.findTopic() == null) {
+            return new OffsetPlan.Keep(TranslationState.NO_PARTITION, source, null);
+        }
+        if (!mayWrite(group, index, log)) {
+            return createActivityWait(group, index, log, source);
+        }
+        if (position.needsReplayCheck()) {
+            return new OffsetPlan.Wait(OffsetPlan.Reason.REPLAY_CHECK, source);
+        }
+        Uuid topicId = log.findTopicId();
+        // The lookup runs beside the topic check.
+        Translation translation = selector.selectTranslation();
+        if (topicId != null && !topicId.equals(position.topicId)) {
+            return new OffsetPlan.Prepare(new GroupEvent.TopicChecked(position.partition, topicId), source);
+        }
+        if (!Objects.equals(selector.getAwaitedCheckpoint(), position.awaitedCheckpoint)) {
+            return new OffsetPlan.Prepare(
+                    new GroupEvent.LookupStarted(position.partition, selector.getAwaitedCheckpoint()), source);
+        }
+        if (topicId == null || translation == null) {
+            return new OffsetPlan.Wait(OffsetPlan.Reason.LOOKUP, source);
+        }
+        OffsetPlan kept = findReasonToKeep(group, position, selector, translation, log);
+        return kept != null ? kept : planWrite(group, index, position, translation);
+    }
+
+    /** An active group still gets an offset that it lacks, because a restart without one would skip records. */
+    public static boolean mayWrite(Group group, int index, LogView log) {
+        return group.table.hasOffset(index) ? !isActive(group, index, log) : !log.hasOpenCommit();
+    }
+
+    /** Returns whether the group reads the partition at this site. */
+    public static boolean isActive(Group group, int index, LogView log) {
+        return log.hasOpenCommit() || hasRunningClient(group, index, log.getCurrentTimeMs());
+    }
+
+    /** Returns whether the group has members or recent commits in the partition, apart from an open transaction. */
+    public static boolean hasRunningClient(Group group, int index, long timeMs) {
+        long lastCommitTimeMs = group.table.getValue(index, PositionTable.LAST_COMMIT_TIME);
+        return hasMembers(group, index, timeMs)
+                || CommitRules.hasRecentCommit(lastCommitTimeMs, group.settings, timeMs);
+    }
+
+    /** The members from before a site's restart are taken for dead if the group has run elsewhere since. */
+    public static boolean hasMembers(Group group, int index, long timeMs) {
+        LocalFacts local = group.local;
+        return local.memberTopics.contains(group.getPartition(index).topic())
+                && !(local.movedAway && timeMs < local.membersUnconfirmedUntilMs);
+    }
+
+    private static OffsetPlan createActivityWait(Group group, int index, LogView log, String source) {
+        boolean members = hasMembers(group, index, log.getCurrentTimeMs());
+        return new OffsetPlan.Wait(members ? OffsetPlan.Reason.MEMBERS : OffsetPlan.Reason.ACTIVITY, source);
+    }
+
+    private static @Nullable OffsetPlan findReasonToKeep(
+            Group group, Position position, CheckpointSelector selector, Translation translation, LogView log) {
+        if (!position.hasOffset()) {
+            return null;
+        }
+        String source = translation.getSource();
+        long advance = translation.local().offset() - position.offset;
+        boolean newRewind = position.lineage.lacksRewind(translation.lineage())
+                || position.lineage.generation() < translation.lineage().generation();
+        LocalPosition.Kind kind = translation.local().kind();
+        OffsetPlan confirmation =
+                new OffsetPlan.Prepare(new GroupEvent.TranslationConfirmed(position.partition, translation), source);
+        if (position.hasOwnCommit()) {
+            if (selector.isOwnCommit(translation.checkpoint())) {
+                return newRewind ? confirmation : new OffsetPlan.Keep(TranslationState.LOCAL, source, null);
+            }
+            // A site that has lost commits has rereading consumers, which its returned checkpoint must not lower.
+            boolean passed = advance < 0 && !newRewind && source.equals(group.settings.site());
+            return passed ? new OffsetPlan.Keep(TranslationState.LOCAL, source, null) : null;
+        }
+        if (advance > 0 && position.hasFlag(Flag.UNEXPLAINED_REWIND)) {
+            return log.isFirstImportExpected() ? new OffsetPlan.Wait(OffsetPlan.Reason.IMPORT, source) : NOTHING;
+        }
+        // A former owner's translation can be that of a later checkpoint than the stored ones.
+        if (advance < 0
+                && !position.hasFlag(Flag.CONFIRMED)
+                && !newRewind
+                && !selector.isIndependent()
+                && (kind == LocalPosition.Kind.EXACT || kind == LocalPosition.Kind.RAISED)) {
+            return new OffsetPlan.Keep(TranslationState.EXACT, source, null);
+        }
+        // Following the log start would keep the offset of a deleted or expired group from expiring.
+        if (advance >= 0 && kind == LocalPosition.Kind.RAISED && group.isSuspended(log.getCurrentTimeMs())) {
+            return NOTHING;
+        }
+        if (advance != 0
+                || position.hasFlag(Flag.REFRESH_DUE)
+                || position.lineage.generation() < translation.lineage().generation()
+                || position.metadataHash != translation.getMetadata().hashCode()) {
+            return null;
+        }
+        boolean confirmed = position.hasFlag(Flag.CONFIRMED)
+                && position.hasFlag(Flag.RAISED) == (kind == LocalPosition.Kind.RAISED)
+                && position.plannedLineage == null
+                && position.lineage.equals(translation.lineage())
+                && position.hasFlag(Flag.REACHED) == translation.reached()
+                && Objects.equals(position.unclamped, translation.unclamped());
+        return confirmed ? new OffsetPlan.Keep(translation.getState(), source, translation) : confirmation;
+    }
+
+    /** A successor finds only the offset in the log, so the lineage of a rewind or a lower offset is stored before it. */
+    private static OffsetPlan planWrite(Group group, int index, Position position, Translation translation) {
+        Lineage lineage = translation.lineage();
+        boolean planned = position.plannedLineage != null
+                ? position.plannedLineage.equals(lineage)
+                : translation.local().offset() >= position.getCommittedOffset()
+                        && position.lineage.generation() == lineage.generation()
+                        && position.lineage.rewinds().equals(lineage.rewinds());
+        if (!planned) {
+            return new OffsetPlan.Prepare(
+                    new GroupEvent.LineagePlanned(position.partition, lineage), translation.getSource());
+        }
+        return group.isStored(index)
+                ? new OffsetPlan.Commit(translation)
+                : new OffsetPlan.Wait(OffsetPlan.Reason.STORE, translation.getSource());
+    }
+}

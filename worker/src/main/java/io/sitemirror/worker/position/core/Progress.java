@@ -1,0 +1,137 @@
+package io.sitemirror.worker.position.core;
+
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.offsetsync.ConvertedCommit;
+import io.sitemirror.worker.offsetsync.OriginGap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The records of an origin partition that a group has processed: those before {@code position}, except those in {@code
+ * gaps}. The last three components are those of {@link ConvertedCommit}.
+ *
+ * @param historyId the origin's history in the leader epoch of {@code position}, or {@link #UNKNOWN_HISTORY}
+ */
+public record Progress(
+        OriginPosition position,
+        long historyId,
+        boolean exact,
+        @Nullable List<OriginGap> gaps,
+        int staleEpoch) {
+    public static final long UNKNOWN_HISTORY = 0;
+
+    public static Progress of(ConvertedCommit commit, long historyId) {
+        return new Progress(commit.position(), historyId, commit.exact(), commit.gaps(), commit.staleEpoch());
+    }
+
+    /** Returns the progress of a consumer that has passed no gap and whose history is unknown. */
+    public static Progress of(OriginPosition position) {
+        return new Progress(position, UNKNOWN_HISTORY, true, null, OriginPosition.UNKNOWN_EPOCH);
+    }
+
+    public ConvertedCommit toCommit() {
+        return new ConvertedCommit(position, exact, gaps, staleEpoch);
+    }
+
+    public List<OriginGap> listGaps() {
+        return gaps == null ? List.of() : gaps;
+    }
+
+    Progress withOffset(long offset) {
+        OriginPosition moved = new OriginPosition(position.topicId(), position.leaderEpoch(), offset);
+        return new Progress(moved, historyId, exact, gaps, staleEpoch);
+    }
+
+    /** Returns the start of {@code topic} for a consumer at {@code site}. In a copy, it precedes the former incarnations. */
+    static Progress createStart(TopicView topic, String site) {
+        return of(new OriginPosition(topic.originId(), OriginPosition.UNKNOWN_EPOCH, 0))
+                .withGaps(topic.originSite().equals(site) ? null : List.of());
+    }
+
+    static OriginGap createLoss(OriginPosition start, long endOffset) {
+        return new OriginGap(start, new OriginPosition(start.topicId(), OriginPosition.UNKNOWN_EPOCH, endOffset));
+    }
+
+    /**
+     * Returns this progress without the gaps, or the parts of them, that one of {@code others} has read.
+     *
+     * @param mayHoldLostTail whether the local log can have the records of a tail that the origin has lost
+     */
+    Progress unite(List<Progress> others, boolean mayHoldLostTail) {
+        ConvertedCommit commit = toCommit();
+        List<ConvertedCommit> commits = others.stream().map(Progress::toCommit).toList();
+        List<OriginGap> unread = new ArrayList<>();
+        for (OriginGap gap : listGaps()) {
+            OriginGap tail = mayHoldLostTail ? commit.findLostTail(gap) : null;
+            if (commits.stream().noneMatch(other -> other.limitToLostTail(tail).hasReadLoss(gap))) {
+                OriginGap shortened = gap;
+                for (ConvertedCommit other : commits) {
+                    shortened = gap.start().equals(position) ? gap : other.shortenGap(shortened);
+                }
+                unread.add(shortened);
+            }
+        }
+        return gaps == null ? this : withGaps(List.copyOf(unread));
+    }
+
+    /** Returns the offset of the first unread record in the position's topic, without the losses that {@code ignored} selects. */
+    long findFirstUnreadOffset(Predicate<OriginGap> ignored) {
+        // Only the replacement of a lost tail can still arrive.
+        long offset = Objects.requireNonNullElse(OriginGap.findDivergence(position, gaps), position)
+                .offset();
+        for (OriginGap gap : listGaps()) {
+            if (gap.isRetentionLoss()
+                    && gap.start().offset() < offset
+                    && gap.end().topicId().equals(position.topicId())
+                    && !ignored.test(gap)) {
+                offset = gap.start().offset();
+            }
+        }
+        return offset;
+    }
+
+    /** Returns the part of {@code loss} that none of {@code others} has read, in a lost tail or else in its replacement. */
+    @Nullable
+    OriginGap findUnreadLoss(OriginGap loss, List<Progress> others) {
+        List<ConvertedCommit> commits = others.stream().map(Progress::toCommit).toList();
+        OriginGap tail = toCommit().findLostTail(loss);
+        OriginGap unread = ConvertedCommit.findUnreadPart(loss, tail, commits);
+        return tail != null
+                        && (unread == null
+                                || unread.start().offset() >= tail.start().offset())
+                ? ConvertedCommit.findUnreadPart(loss, null, commits)
+                : unread;
+    }
+
+    Progress addLoss(OriginGap loss) {
+        return withGaps(listGaps()).addPassedLosses(List.of(loss));
+    }
+
+    Progress addPassedLosses(List<OriginGap> candidates) {
+        return withGaps(toCommit().addPassedLosses(candidates).gaps());
+    }
+
+    Progress mergeOldestLosses() {
+        return withGaps(toCommit().mergeOldestLosses().gaps());
+    }
+
+    Progress markLostTail(List<OriginGap> copyGaps) {
+        return withGaps(toCommit().markLostTail(copyGaps).gaps());
+    }
+
+    boolean isInLostTail() {
+        return OriginGap.findDivergence(position, gaps) != null;
+    }
+
+    /** Such a position can have a lower offset in the same leader epoch than one in that tail. */
+    boolean followsLostTail() {
+        return listGaps().stream().anyMatch(OriginGap::isLostTail) && !isInLostTail();
+    }
+
+    private Progress withGaps(@Nullable List<OriginGap> newGaps) {
+        return new Progress(position, historyId, exact, newGaps, staleEpoch);
+    }
+}

@@ -1,0 +1,79 @@
+package io.sitemirror.worker.position.core;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * Which versions of one position are current. Among the winners, a site takes the furthest of each lineage and then the
+ * lowest of those. In a conflict it takes its own, or else the lowest.
+ *
+ * @param participants the sorted sites that consume independently, even if an owner is configured
+ * @param decided whether a conflict was declared and all participants but one have left it
+ */
+public record Selection(List<Version> winners, List<String> participants, boolean decided) {
+    /** Selects among {@code versions}. Their order does not matter. */
+    public static Selection of(List<Version> versions, GroupSettings settings) {
+        if (versions.size() <= 1
+                && versions.stream().allMatch(version -> version.conflictSites().isEmpty())) {
+            return new Selection(versions, List.of(), false);
+        }
+        List<Version> eligible = versions.stream().allMatch(Version::fallback)
+                ? versions
+                : filter(versions, version -> !version.fallback());
+        List<Version> latest = filter(
+                eligible,
+                version -> eligible.stream().noneMatch(other -> other.lineage().supersedes(version.lineage())));
+        Set<String> sites = new HashSet<>();
+        for (Version version : latest) {
+            sites.addAll(version.conflictSites());
+            if (!version.fallback()
+                    && latest.stream().anyMatch(other -> other.lineage().isUnrelated(version.lineage()))) {
+                sites.add(version.site());
+            }
+        }
+        List<Version> independent = filter(eligible, version -> sites.contains(version.site()));
+        if (independent.size() <= 1) {
+            return new Selection(independent.isEmpty() ? latest : independent, List.of(), !independent.isEmpty());
+        }
+        List<Version> owned = filter(independent, version -> version.site().equals(settings.owner()));
+        return new Selection(
+                owned.isEmpty() ? independent : owned,
+                independent.stream().map(Version::site).distinct().sorted().toList(),
+                false);
+    }
+
+    public boolean isIndependent() {
+        return !participants.isEmpty();
+    }
+
+    /** Returns whether sites consume independently, and no owner decides between them. */
+    public boolean isConflict() {
+        return isIndependent() && winners.size() > 1;
+    }
+
+    public boolean includesSite(String site) {
+        return winners.stream().anyMatch(winner -> winner.site().equals(site));
+    }
+
+    /** Returns the winners that determine the offset at {@code site}. */
+    public List<Version> listCandidates(String site) {
+        return isIndependent() && includesSite(site)
+                ? filter(winners, winner -> winner.site().equals(site))
+                : winners;
+    }
+
+    /** Returns whether the furthest winner of a lineage is current. Otherwise the lowest is. */
+    boolean takesFurthest() {
+        return !isIndependent() && winners.stream().noneMatch(Version::fallback);
+    }
+
+    static Lineage joinLineages(List<Version> versions) {
+        return versions.stream().map(Version::lineage).reduce(Lineage.ROOT, Lineage::join);
+    }
+
+    private static List<Version> filter(List<Version> versions, Predicate<Version> predicate) {
+        return versions.stream().filter(predicate).toList();
+    }
+}
