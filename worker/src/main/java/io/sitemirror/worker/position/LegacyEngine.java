@@ -81,7 +81,8 @@ final class LegacyEngine implements ShardEngine {
     final ActivityDetector activity;
     final ImportProgress importProgress;
 
-    private final ExportBatcher exportBatcher = new ExportBatcher();
+    private final ExportBatcher<PositionState> exportBatcher =
+            new ExportBatcher<>(position -> isConverting(position.group));
     private final ExchangeShard shard;
     private final Scheduler scheduler;
     private final OffsetTranslator offsets;
@@ -203,8 +204,8 @@ final class LegacyEngine implements ShardEngine {
     }
 
     @Override
-    public void setMinOffsetLifetimeMs(long lifetimeMs) {
-        state.setMinOffsetLifetimeMs(lifetimeMs);
+    public void setOffsetRetention(Duration retention, Duration refreshInterval) {
+        state.setMinOffsetLifetimeMs(2 * refreshInterval.toMillis());
     }
 
     @Override
@@ -388,6 +389,11 @@ final class LegacyEngine implements ShardEngine {
     public void close() {
         state.close();
         summary.clearProblems();
+    }
+
+    private static boolean isConverting(GroupState group) {
+        return group.positions.values().stream()
+                .anyMatch(position -> position.isWaiting() && position.getUnconvertedCommit() != null);
     }
 
     private static boolean hasVisibleMembers(String peerSite, GroupState group, MirrorScope scope) {

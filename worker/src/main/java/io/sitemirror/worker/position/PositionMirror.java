@@ -167,7 +167,7 @@ final class PositionMirror {
     /** Sets the local brokers' {@code offsets.retention.minutes}. */
     void setOffsetRetention(Duration retention) {
         refreshInterval = Collections.min(List.of(retention.dividedBy(3), MAX_REFRESH_INTERVAL));
-        supervisor.setMinOffsetLifetime(refreshInterval.multipliedBy(2));
+        supervisor.setOffsetRetention(retention);
     }
 
     /** Returns one entry per other site. The ages also rise while this scheduler is stalled. Thread-safe. */

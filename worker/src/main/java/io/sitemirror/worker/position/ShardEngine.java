@@ -79,8 +79,8 @@ public interface ShardEngine extends ShardReader.Target, StoredState, ExchangeSt
     /** Applies {@code scope}, and evaluates the positions that it can affect. */
     void changeScope(MirrorScope scope);
 
-    /** Sets a time within which no single offset expires after its commit; 0 if the retention is unknown. */
-    void setMinOffsetLifetimeMs(long lifetimeMs);
+    /** Sets the local brokers' {@code offsets.retention.minutes}, and how often translations are committed again. */
+    void setOffsetRetention(Duration retention, Duration refreshInterval);
 
     /** The site has restarted since the state was stored at {@code formerLeaderEpoch} of the offsets partition. */
     default void recordRestart(int formerLeaderEpoch) {}

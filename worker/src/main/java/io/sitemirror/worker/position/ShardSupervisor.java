@@ -22,6 +22,7 @@ import java.util.stream.IntStream;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ProducerFencedException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -62,7 +63,7 @@ final class ShardSupervisor {
     private long sessionCount;
     private long tickStartNanos;
     private long previousTickDurationNanos;
-    private long minOffsetLifetimeMs;
+    private @Nullable Duration offsetRetention;
     private boolean assigned;
     private long firstAssignmentNanos;
 
@@ -157,8 +158,8 @@ final class ShardSupervisor {
         return dueTasks.isEmpty();
     }
 
-    void setMinOffsetLifetime(Duration lifetime) {
-        minOffsetLifetimeMs = lifetime.toMillis();
+    void setOffsetRetention(Duration retention) {
+        offsetRetention = retention;
     }
 
     /** Returns whether a new shard has yet to import the positions of the other sites. Thread-safe. */
@@ -197,7 +198,9 @@ final class ShardSupervisor {
             if (shard.isRunning()) {
                 shard.engine.updateCheckpoints();
             }
-            shard.engine.setMinOffsetLifetimeMs(minOffsetLifetimeMs);
+            if (offsetRetention != null) {
+                shard.engine.setOffsetRetention(offsetRetention, refreshInterval);
+            }
             shard.runTick(refreshInterval, saturated);
             long nowNanos = context.scheduler().getNanoTime();
             if (failureCount < FAILURE_COUNT_FOR_PROBLEM) {

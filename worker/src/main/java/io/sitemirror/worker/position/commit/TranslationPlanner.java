@@ -165,7 +165,7 @@ public final class TranslationPlanner implements WritePlanner {
             if (write != null) {
                 writes.add(write);
                 if (groups.add(position.group)) {
-                    state.clampedAdvances.releaseGroup(position.group);
+                    state.clampedAdvances.releaseGroup(position.group.name);
                 }
             }
         }

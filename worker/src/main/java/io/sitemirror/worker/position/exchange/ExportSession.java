@@ -43,6 +43,7 @@ public final class ExportSession implements ConnectionHandler, ExportTarget {
     private int targetShardCount = 1;
     private int tableSizeLimit = MIN_TABLE_SIZE_FOR_RESET;
     private boolean returnRequested;
+    private boolean acceptsFacts;
     private boolean pollPending;
     private boolean closed;
     private long pollNanos;
@@ -110,6 +111,11 @@ public final class ExportSession implements ConnectionHandler, ExportTarget {
     }
 
     @Override
+    public boolean acceptsFacts() {
+        return acceptsFacts;
+    }
+
+    @Override
     public long getMaxSilenceMs() {
         return targetSilenceMs;
     }
@@ -155,6 +161,7 @@ public final class ExportSession implements ConnectionHandler, ExportTarget {
         if (shards.getTargetShardCount() == targetShardCount) {
             addedTargets.andNot(targetShards);
         }
+        acceptsFacts = shards.getAcceptsFacts();
         returnRequested = shards.getReturnRequested();
         targetShardCount = shards.getTargetShardCount();
         targetShards = BitSet.valueOf(shards.getTargetShards().toByteArray());

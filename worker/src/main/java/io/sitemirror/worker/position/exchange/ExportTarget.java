@@ -10,6 +10,9 @@ public interface ExportTarget {
     /** Returns whether the worker may have lost checkpoints of its own site. */
     boolean isReturnRequested();
 
+    /** See {@link ExchangeState#acceptsFacts}. */
+    boolean acceptsFacts();
+
     /** Returns the age of the worker's oldest complete import from any site, or the maximum if it lacks one. */
     long getMaxSilenceMs();
 }

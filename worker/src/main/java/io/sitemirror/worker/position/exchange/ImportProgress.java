@@ -43,6 +43,11 @@ public final class ImportProgress {
         received = nanosBySource;
     }
 
+    /** Returns the time before which all commits of {@code source} have arrived, or null if there is none. */
+    public @Nullable Long getReceivedNanos(String source) {
+        return received.get(source);
+    }
+
     /** Returns the age of the oldest complete import from {@code sourceCount} sites, or the maximum if one has none. */
     public long getMaxSilenceMs(int sourceCount, long nowNanos) {
         return received.isEmpty() || received.size() < sourceCount

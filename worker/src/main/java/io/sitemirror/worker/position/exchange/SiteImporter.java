@@ -15,6 +15,7 @@ import io.sitemirror.worker.position.wire.WireVersion;
 import io.sitemirror.worker.proto.CheckpointGeneration;
 import io.sitemirror.worker.proto.CheckpointRequest;
 import io.sitemirror.worker.proto.CheckpointUpdate;
+import io.sitemirror.worker.proto.ReplicatedGroup;
 import io.sitemirror.worker.runtime.Scheduler;
 import java.io.IOException;
 import java.util.BitSet;
@@ -172,9 +173,16 @@ public final class SiteImporter {
                 long offsetMs = scheduler.getCurrentTimeMillis() - update.getSendTimeMs();
                 servedTargets.forEach(target -> target.getState().setClockOffset(sourceSite, offsetMs));
             }
-            for (CheckpointDecoder.Row row : decoder.decodeUpdate(update)) {
-                ExchangeShard target = targets.get(ClampedPosition.getGroupPartition(row.group(), targetShardCount));
-                if (target != null && ownsShard(ClampedPosition.getGroupPartition(row.group(), owners.size()))) {
+            List<CheckpointDecoder.Row> rows = decoder.decodeUpdate(update);
+            for (ReplicatedGroup facts : update.getFactsList()) {
+                ExchangeShard target = findTarget(facts.getGroup());
+                if (target != null) {
+                    target.getState().importFacts(facts);
+                }
+            }
+            for (CheckpointDecoder.Row row : rows) {
+                ExchangeShard target = findTarget(row.group());
+                if (target != null) {
                     target.getState().importRow(sourceSite, row);
                 }
             }
@@ -210,6 +218,8 @@ public final class SiteImporter {
                     .setSubscribe(CheckpointRequest.Shards.newBuilder()
                             .setTargetShardCount(targetShardCount)
                             .setReturnRequested(targets.values().stream().anyMatch(ExchangeShard::isReturnPending))
+                            .setAcceptsFacts(targets.values().stream()
+                                    .anyMatch(shard -> shard.getState().acceptsFacts()))
                             .setTargetShards(
                                     encodeBits(targets.keySet().stream().mapToInt(Integer::intValue)))
                             .setSourceShards(
@@ -227,6 +237,12 @@ public final class SiteImporter {
                             .max()
                             .orElse(0))
                     .build());
+        }
+
+        /** Returns the local shard of {@code group}, or null if that or the worker's shard is assigned elsewhere. */
+        private @Nullable ExchangeShard findTarget(String group) {
+            ExchangeShard target = targets.get(ClampedPosition.getGroupPartition(group, targetShardCount));
+            return target != null && ownsShard(ClampedPosition.getGroupPartition(group, owners.size())) ? target : null;
         }
 
         private boolean ownsShard(int index) {

@@ -1,18 +1,20 @@
 package io.sitemirror.worker.position.state;
 
+import io.sitemirror.worker.position.session.ShardPosition;
 import io.sitemirror.worker.runtime.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /**
  * Paces the commits that only follow a growing copy. A request names one group, so a group's clamped positions wait
  * together, and join any translation of the group that is planned in the meantime. Each transaction takes the
  * groups that have waited for {@link #MAX_WAIT_NANOS}, and at least a few, oldest first.
  */
-public final class ClampedAdvances {
+public final class ClampedAdvances<P extends ShardPosition> {
     private static final int MIN_GROUP_COUNT = 32;
 
     /**
@@ -21,28 +23,28 @@ public final class ClampedAdvances {
      */
     private static final long MAX_WAIT_NANOS = Duration.ofMillis(2_500).toNanos();
 
-    private record Batch(long startNanos, List<PositionState> positions) {}
+    private record Batch<P>(long startNanos, List<P> positions) {}
 
-    private final Map<GroupState, Batch> batches = new LinkedHashMap<>();
-    private final PositionQueue positionsToTranslate;
+    private final Map<String, Batch<P>> batches = new LinkedHashMap<>();
+    private final Consumer<List<P>> onReleased;
     private final Scheduler clock;
     private boolean skipNextRelease;
 
-    public ClampedAdvances(PositionQueue positionsToTranslate, Scheduler clock) {
-        this.positionsToTranslate = positionsToTranslate;
+    public ClampedAdvances(Consumer<List<P>> onReleased, Scheduler clock) {
+        this.onReleased = onReleased;
         this.clock = clock;
     }
 
-    public void addPosition(PositionState position) {
-        batches.computeIfAbsent(position.group, unused -> new Batch(clock.getNanoTime(), new ArrayList<>()))
+    public void addPosition(P position) {
+        batches.computeIfAbsent(position.getGroupName(), unused -> new Batch<>(clock.getNanoTime(), new ArrayList<>()))
                 .positions()
                 .add(position);
     }
 
-    public void releaseGroup(GroupState group) {
-        Batch batch = batches.remove(group);
+    public void releaseGroup(String group) {
+        Batch<P> batch = batches.remove(group);
         if (batch != null) {
-            positionsToTranslate.addAll(batch.positions());
+            onReleased.accept(batch.positions());
         }
     }
 

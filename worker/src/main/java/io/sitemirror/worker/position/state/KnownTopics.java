@@ -9,6 +9,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
@@ -27,11 +29,13 @@ public final class KnownTopics {
 
     private final Map<String, Creation> creations = new HashMap<>();
 
-    private final ShardState state;
+    private final Supplier<MirrorScope> currentScope;
+    private final LongSupplier clock;
     private boolean storeDue = true;
 
-    KnownTopics(ShardState state) {
-        this.state = state;
+    public KnownTopics(Supplier<MirrorScope> currentScope, LongSupplier clock) {
+        this.currentScope = currentScope;
+        this.clock = clock;
     }
 
     /** Returns the former partition count of each topic that has appeared or grown since the last call. */
@@ -49,7 +53,7 @@ public final class KnownTopics {
     /** Returns the record to store, or null if there are too many topics. */
     public @Nullable StoredTopics takeRecord() {
         storeDue = false;
-        MirrorScope scope = state.getScope();
+        MirrorScope scope = currentScope.get();
         if (scope.topics().size() + scope.excludedTopics().size() > MAX_STORED_TOPIC_COUNT) {
             return null;
         }
@@ -72,7 +76,8 @@ public final class KnownTopics {
             counts.put(stored.getHashes(index), stored.getPartitionCounts(index));
         }
         restoreCreations(stored);
-        state.getScope()
+        currentScope
+                .get()
                 .topics()
                 .forEach((name, topic) -> recordTopic(
                         name,
@@ -87,7 +92,7 @@ public final class KnownTopics {
         for (int index = 0; index < stored.getCreationTimesMsCount(); index++) {
             timesMs.put(stored.getHashes(index), stored.getCreationTimesMs(index));
         }
-        state.getScope().topics().forEach((name, topic) -> {
+        currentScope.get().topics().forEach((name, topic) -> {
             long timeMs = timesMs.get(hashTopic(name, topic.localId()));
             if (timeMs > 0) {
                 creations.putIfAbsent(name, new Creation(timeMs, /* observed= */ false));
@@ -96,8 +101,8 @@ public final class KnownTopics {
     }
 
     /** Records that {@code newScope}, which differs in {@code changedTopics}, is about to replace the shard's scope. */
-    void recordChange(MirrorScope newScope, Set<String> changedTopics) {
-        MirrorScope scope = state.getScope();
+    public void recordChange(MirrorScope newScope, Set<String> changedTopics) {
+        MirrorScope scope = currentScope.get();
         storeDue |= !changedTopics.isEmpty() || !newScope.excludedTopics().equals(scope.excludedTopics());
         for (String name : changedTopics) {
             MirrorScope.Topic previous = scope.topics().get(name);
@@ -124,7 +129,7 @@ public final class KnownTopics {
         return creation == null ? -1 : creation.timeMs();
     }
 
-    boolean hasNewPartitions() {
+    public boolean hasNewPartitions() {
         return !previousPartitionCounts.isEmpty();
     }
 
@@ -141,10 +146,10 @@ public final class KnownTopics {
     private void recordTopic(
             String name, MirrorScope.Topic topic, int previousCount, boolean wasExcluded, boolean observed) {
         if (previousCount == 0) {
-            creations.put(name, new Creation(state.getCurrentTimeMillis(), observed));
+            creations.put(name, new Creation(clock.getAsLong(), observed));
         }
         boolean newlyIncluded =
-                wasExcluded && topic.originSite().equals(state.getScope().site());
+                wasExcluded && topic.originSite().equals(currentScope.get().site());
         if (topic.partitionCount() > previousCount && !newlyIncluded) {
             previousPartitionCounts.merge(name, previousCount, Math::min);
         }

@@ -199,12 +199,12 @@ public record MirrorScope(
     }
 
     /** Returns whether all records before {@code offset} are ones that another replicator wrote. */
-    boolean isInAdoptedPrefix(TopicPartition partition, long offset) {
+    public boolean isInAdoptedPrefix(TopicPartition partition, long offset) {
         AdoptedPrefix prefix = findAdoptedPrefix(partition);
         return prefix != null && offset <= prefix.copyEndOffset();
     }
 
-    boolean isAfterAdoptedPrefix(TopicPartition partition, long offset) {
+    public boolean isAfterAdoptedPrefix(TopicPartition partition, long offset) {
         AdoptedPrefix prefix = findAdoptedPrefix(partition);
         return prefix != null && offset > prefix.copyEndOffset();
     }

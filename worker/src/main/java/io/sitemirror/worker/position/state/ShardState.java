@@ -46,11 +46,11 @@ public final class ShardState {
     public final Set<PositionBlock> blocksToStore = new LinkedHashSet<>();
     public final Set<SubscriptionKey> subscriptionsToStore = new LinkedHashSet<>();
     public final Set<GroupState> groupsToSeed = new LinkedHashSet<>();
-    public final ClampedAdvances clampedAdvances;
+    public final ClampedAdvances<PositionState> clampedAdvances;
     public final CheckpointRecovery recovery = new CheckpointRecovery(this);
     public final RestartResolver restarts = new RestartResolver(this);
     public final PresumedSeeds presumedSeeds = new PresumedSeeds(this);
-    public final KnownTopics knownTopics = new KnownTopics(this);
+    public final KnownTopics knownTopics = new KnownTopics(this::getScope, this::getCurrentTimeMillis);
     final ActiveSiteTracker activeSites = new ActiveSiteTracker(this);
     final RecreationResolver recreations = new RecreationResolver(this);
     private final RemovedCommits removedCommits = new RemovedCommits(this);
@@ -74,7 +74,7 @@ public final class ShardState {
         this.waitingPositions = waitingPositions;
         this.scope = scope;
         this.clock = clock;
-        clampedAdvances = new ClampedAdvances(positionsToTranslate, clock);
+        clampedAdvances = new ClampedAdvances<>(positionsToTranslate::addAll, clock);
     }
 
     /** Removes and returns all elements, in time proportional to their number and not to the set's capacity. */

@@ -1,7 +1,5 @@
 package io.sitemirror.worker.position.store;
 
-import com.google.protobuf.CodedOutputStream;
-import com.google.protobuf.MessageLite;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.kafka.TopicIds;
 import io.sitemirror.worker.kafka.group.GroupWriter.KeyValue;
@@ -14,9 +12,9 @@ import io.sitemirror.worker.position.state.GroupState;
 import io.sitemirror.worker.position.state.PositionBlock;
 import io.sitemirror.worker.position.state.PositionState;
 import io.sitemirror.worker.position.state.ShardState;
+import io.sitemirror.worker.position.store.StateFormat.MetadataEncoder;
 import io.sitemirror.worker.proto.CheckpointGeneration;
 import io.sitemirror.worker.proto.StoredCheckpointKey;
-import io.sitemirror.worker.proto.StoredMetadata;
 import io.sitemirror.worker.proto.StoredPositionBlock;
 import io.sitemirror.worker.proto.StoredPositionBlock.Position;
 import io.sitemirror.worker.proto.StoredShardProgress;
@@ -33,16 +31,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
-import org.jspecify.annotations.Nullable;
 
 /** Converts between a {@link ShardState} and the records of the checkpoint topic. */
 public final class StateCodec {
-    private static final byte FORMAT_VERSION = 1;
-    private static final int MAX_SUBSCRIPTION_SIZE = 512 << 10;
 
     private StateCodec() {}
 
@@ -54,9 +47,10 @@ public final class StateCodec {
         ShardState.drainQueue(state.subscriptionsToStore)
                 .forEach(key -> records.add(encodeSubscription(key.group(), key.key())));
         if (state.knownTopics.isStoreDue()) {
-            records.add(createRecord(StoredCheckpointKey.newBuilder().setTopics(true), state.knownTopics.takeRecord()));
+            records.add(StateFormat.createRecord(
+                    StoredCheckpointKey.newBuilder().setTopics(true), state.knownTopics.takeRecord()));
         }
-        records.add(createRecord(StoredCheckpointKey.newBuilder().setProgress(true), progress));
+        records.add(StateFormat.createRecord(StoredCheckpointKey.newBuilder().setProgress(true), progress));
         return records;
     }
 
@@ -70,29 +64,14 @@ public final class StateCodec {
         }
     }
 
-    /** Removes the records of the groups that {@code isOwnGroup} rejects, and returns their tombstones. */
-    static List<KeyValue> removeOtherGroups(Map<ByteBuffer, ByteBuffer> records, Predicate<String> isOwnGroup)
-            throws IOException {
-        List<KeyValue> tombstones = new ArrayList<>();
-        for (var keys = records.keySet().iterator(); keys.hasNext(); ) {
-            StoredCheckpointKey key = StoredCheckpointKey.parseFrom(skipVersion(keys.next()));
-            if ((key.hasSubscription() || key.hasBlockIndex() || key.hasMetadataPart())
-                    && !isOwnGroup.test(key.getGroup())) {
-                keys.remove();
-                tombstones.add(createRecord(key.toBuilder(), null));
-            }
-        }
-        return tombstones;
-    }
-
     private static StoredShardProgress restoreRecords(Map<ByteBuffer, ByteBuffer> records, ShardState state)
             throws IOException {
         StoredShardProgress progress = StoredShardProgress.getDefaultInstance();
         StoredTopics topics = null;
         Map<CheckpointGeneration, CheckpointVersion> versions = new HashMap<>();
         for (Map.Entry<ByteBuffer, ByteBuffer> record : records.entrySet()) {
-            StoredCheckpointKey key = StoredCheckpointKey.parseFrom(skipVersion(record.getKey()));
-            ByteBuffer value = skipVersion(record.getValue());
+            StoredCheckpointKey key = StoredCheckpointKey.parseFrom(StateFormat.skipVersion(record.getKey()));
+            ByteBuffer value = StateFormat.skipVersion(record.getValue());
             if (key.hasProgress()) {
                 progress = StoredShardProgress.parseFrom(value);
             } else if (key.hasTopics()) {
@@ -132,7 +111,7 @@ public final class StateCodec {
                 group.unsubscribeTimestampMs =
                         Math.max(group.unsubscribeTimestampMs, block.getGroupUnsubscribeTimestampMs());
                 group.commitTimestampMs = Math.max(group.commitTimestampMs, block.getGroupCommitTimestampMs());
-                List<String> parts = readMetadataParts(records, key);
+                List<String> parts = StateFormat.readMetadataParts(records, key);
                 Iterator<String> unreadParts = parts.iterator();
                 for (Position stored : block.getPositionsList()) {
                     TopicPartition partition =
@@ -153,48 +132,19 @@ public final class StateCodec {
         return progress;
     }
 
-    private static List<String> readMetadataParts(Map<ByteBuffer, ByteBuffer> records, StoredCheckpointKey blockKey)
-            throws IOException {
-        List<String> parts = new ArrayList<>();
-        while (true) {
-            StoredCheckpointKey key = createPartKey(blockKey.getGroup(), blockKey.getBlockIndex(), parts.size())
-                    .build();
-            ByteBuffer value = records.get(ByteBuffer.wrap(prependVersion(key)));
-            if (value == null) {
-                return parts;
-            }
-            parts.add(StoredMetadata.parseFrom(skipVersion(value)).getMetadata());
-        }
-    }
-
-    private static StoredCheckpointKey.Builder createPartKey(String group, int blockIndex, int partIndex) {
-        return StoredCheckpointKey.newBuilder()
-                .setGroup(group)
-                .setMetadataPart(StoredCheckpointKey.MetadataPart.newBuilder()
-                        .setBlockIndex(blockIndex)
-                        .setPartIndex(partIndex));
-    }
-
-    /** Tombstones are in descending order, so that an interrupted write leaves consecutive parts. */
     private static void addBlock(
             List<KeyValue> records, PositionBlock block, Map<CheckpointVersion, CheckpointGeneration> versions) {
         MetadataEncoder encoder = new MetadataEncoder();
-        KeyValue blockRecord = encodeBlock(block, encoder, versions);
-        for (int index = 0; index < encoder.parts.size(); index++) {
-            records.add(createRecord(
-                    createPartKey(block.group.name, block.index, index),
-                    StoredMetadata.newBuilder()
-                            .setMetadata(encoder.parts.get(index))
-                            .build()));
-        }
-        records.add(blockRecord);
-        for (int index = block.metadataPartCount - 1; index >= encoder.parts.size(); index--) {
-            records.add(createRecord(createPartKey(block.group.name, block.index, index), null));
-        }
-        block.metadataPartCount = encoder.parts.size();
+        block.metadataPartCount = StateFormat.addBlock(
+                records,
+                block.group.name,
+                block.index,
+                encodeBlock(block, encoder, versions).build(),
+                encoder,
+                block.metadataPartCount);
     }
 
-    private static KeyValue encodeBlock(
+    private static StoredPositionBlock.Builder encodeBlock(
             PositionBlock block,
             MetadataEncoder metadataEncoder,
             Map<CheckpointVersion, CheckpointGeneration> versions) {
@@ -219,20 +169,19 @@ public final class StateCodec {
                 .forEach(
                         version -> value.addGenerations(versions.computeIfAbsent(version, CheckpointVersion::toProto)));
         tables.topicIds().forEach(topicId -> value.addTopicIds(TopicIds.toProto(topicId)));
-        return createRecord(
-                StoredCheckpointKey.newBuilder().setGroup(block.group.name).setBlockIndex(block.index),
-                value.getPositionsCount() == 0 ? null : value.build());
+        return value;
     }
 
     private static KeyValue encodeSubscription(GroupState group, String key) {
         Subscription subscription = group.subscriptions.get(key);
-        return createRecord(
+        return StateFormat.createRecord(
                 StoredCheckpointKey.newBuilder().setGroup(group.name).setSubscription(key),
                 subscription == null
                         ? null
                         : StoredSubscription.newBuilder()
                                 .setHasMembers(subscription.hasMembers())
-                                .addAllTopics(selectStoredTopics(group, subscription))
+                                .addAllTopics(
+                                        StateFormat.selectStoredTopics(subscription.topics(), group.positions.keySet()))
                                 .setPattern(subscription.pattern())
                                 .setSessionTimeoutMs(subscription.sessionTimeoutMs())
                                 .setLeaderEpoch(group.leaderEpoch)
@@ -240,106 +189,31 @@ public final class StateCodec {
                                 .build());
     }
 
-    /** Keeps the record below the message limit. Topics with a position come first, because members protect it. */
-    private static List<String> selectStoredTopics(GroupState group, Subscription subscription) {
-        if (subscription.topics().stream().mapToLong(StateCodec::getTopicSize).sum() <= MAX_SUBSCRIPTION_SIZE) {
-            return List.copyOf(subscription.topics());
-        }
-        List<String> topics = new ArrayList<>();
-        int size = 0;
-        for (String topic : Stream.concat(
-                        group.positions.keySet().stream()
-                                .map(TopicPartition::topic)
-                                .filter(subscription.topics()::contains),
-                        subscription.topics().stream())
-                .distinct()
-                .toList()) {
-            size += getTopicSize(topic);
-            if (size > MAX_SUBSCRIPTION_SIZE) {
-                break;
-            }
-            topics.add(topic);
-        }
-        return topics;
-    }
-
-    private static KeyValue createRecord(StoredCheckpointKey.Builder key, @Nullable MessageLite value) {
-        return new KeyValue(prependVersion(key.build()), value == null ? null : prependVersion(value));
-    }
-
-    private static int getTopicSize(String topic) {
-        return CodedOutputStream.computeStringSize(StoredSubscription.TOPICS_FIELD_NUMBER, topic);
-    }
-
-    private static byte[] prependVersion(MessageLite message) {
-        return ByteBuffer.allocate(1 + message.getSerializedSize())
-                .put(FORMAT_VERSION)
-                .put(message.toByteArray())
-                .array();
-    }
-
-    private static ByteBuffer skipVersion(ByteBuffer bytes) throws IOException {
-        ByteBuffer content = bytes.duplicate();
-        if (!content.hasRemaining() || content.get() != FORMAT_VERSION) {
-            throw new IOException("A record does not have format version " + FORMAT_VERSION + "; upgrade this worker");
-        }
-        return content;
-    }
-
-    /** Encodes the commit metadata of one block, and sets aside the values that would exceed the topic's message limit. */
-    private static final class MetadataEncoder {
-        private static final int MAX_LONG_METADATA_SIZE = 640 << 10;
-
-        final List<String> parts = new ArrayList<>();
-        private int longMetadataSize;
-
-        /** After an interrupted write, a part can be that of a later commit. */
-        static String readMetadata(StoredPositionBlock.Entry entry, Iterator<String> parts) {
-            if (!entry.hasMetadataPartHash()) {
-                return entry.getLongMetadata().isEmpty() ? entry.getMetadata() : entry.getLongMetadata();
-            }
-            String metadata = parts.hasNext() ? parts.next() : "";
-            return metadata.hashCode() == entry.getMetadataPartHash() ? metadata : "";
-        }
-
-        StoredPositionBlock.Entry.Builder addMetadata(StoredPositionBlock.Entry.Builder entry, String metadata) {
-            if (!Checkpoint.isLongMetadata(metadata)) {
-                return entry.setMetadata(metadata);
-            }
-            longMetadataSize += CodedOutputStream.computeStringSizeNoTag(metadata);
-            if (longMetadataSize <= MAX_LONG_METADATA_SIZE) {
-                return entry.setLongMetadata(metadata);
-            }
-            parts.add(metadata);
-            return entry.setMetadataPartHash(metadata.hashCode());
-        }
-    }
-
     /** The values that the positions of one block share. */
     private record BlockTables(
             List<String> topics, List<CheckpointVersion> versions, List<Uuid> topicIds, List<Lineage> lineages) {
         Position encodePosition(PositionState position, MetadataEncoder metadataEncoder) {
             Position.Builder stored = Position.newBuilder()
-                    .setTopicIndex(findOrAdd(topics, position.partition.topic()))
+                    .setTopicIndex(StateFormat.findOrAdd(topics, position.partition.topic()))
                     .setPartition(position.partition.partition());
             position.writeTo(stored);
             if (position.getLineage() != null) {
-                stored.setLineageIndex(findOrAdd(lineages, position.getLineage()));
+                stored.setLineageIndex(StateFormat.findOrAdd(lineages, position.getLineage()));
             }
             if (position.getLocalTopicId() != null) {
-                stored.setLocalTopicIdIndex(findOrAdd(topicIds, position.getLocalTopicId()));
+                stored.setLocalTopicIdIndex(StateFormat.findOrAdd(topicIds, position.getLocalTopicId()));
             }
             for (Checkpoint checkpoint : position.getCheckpoints()) {
                 stored.addCheckpoints(metadataEncoder.addMetadata(
                         encodeOrigin(checkpoint.position())
-                                .setGenerationIndex(findOrAdd(versions, checkpoint.version())),
+                                .setGenerationIndex(StateFormat.findOrAdd(versions, checkpoint.version())),
                         checkpoint.metadata()));
             }
             PositionState.LocalCommit commit = position.getUnconvertedCommit();
             if (commit != null) {
                 stored.addCheckpoints(metadataEncoder.addMetadata(
                         StoredPositionBlock.Entry.newBuilder()
-                                .setGenerationIndex(findOrAdd(versions, commit.version()))
+                                .setGenerationIndex(StateFormat.findOrAdd(versions, commit.version()))
                                 .setOffset(commit.offset())
                                 .setLeaderEpoch(commit.leaderEpoch()),
                         commit.metadata()));
@@ -374,23 +248,13 @@ public final class StateCodec {
 
         private StoredPositionBlock.Entry.Builder encodeOrigin(OriginPosition origin) {
             return StoredPositionBlock.Entry.newBuilder()
-                    .setTopicIdIndex(findOrAdd(topicIds, origin.topicId()))
+                    .setTopicIdIndex(StateFormat.findOrAdd(topicIds, origin.topicId()))
                     .setLeaderEpoch(origin.leaderEpoch())
                     .setOffset(origin.offset());
         }
 
         private OriginPosition decodeOrigin(StoredPositionBlock.Entry entry) {
             return new OriginPosition(topicIds.get(entry.getTopicIdIndex()), entry.getLeaderEpoch(), entry.getOffset());
-        }
-
-        private static <T> int findOrAdd(List<T> table, T value) {
-            for (int index = 0; index < table.size(); index++) {
-                if (Objects.equals(table.get(index), value)) {
-                    return index;
-                }
-            }
-            table.add(value);
-            return table.size() - 1;
         }
     }
 }

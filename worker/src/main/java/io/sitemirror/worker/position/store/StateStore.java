@@ -158,7 +158,7 @@ public final class StateStore {
         List<KeyValue> tombstones;
         try {
             Map<ByteBuffer, ByteBuffer> records = StateRecords.selectRecords(content);
-            tombstones = StateCodec.removeOtherGroups(records, session.getShard()::containsGroup);
+            tombstones = StateFormat.removeOtherGroups(records, session.getShard()::containsGroup);
             progress = state.restoreState(records);
         } catch (IOException e) {
             session.fail(new KafkaException(

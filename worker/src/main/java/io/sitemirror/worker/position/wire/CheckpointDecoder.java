@@ -2,6 +2,8 @@ package io.sitemirror.worker.position.wire;
 
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.history.HistoryCodec;
+import io.sitemirror.worker.history.HistoryEntry;
 import io.sitemirror.worker.kafka.PartitionMaps;
 import io.sitemirror.worker.kafka.TopicIds;
 import io.sitemirror.worker.position.model.Checkpoint;
@@ -21,8 +23,8 @@ public final class CheckpointDecoder {
     private static final int MAX_TOPIC_NAME_LENGTH = 249;
     private static final int MAX_SITE_COUNT = 256;
 
-    /** A checkpoint of {@code group} for a partition under its local name. */
-    public record Row(String group, TopicPartition partition, WireCheckpoint checkpoint) {}
+    /** A checkpoint of {@code group} for a partition under its local name, and any new entries of its history. */
+    public record Row(String group, TopicPartition partition, WireCheckpoint checkpoint, List<HistoryEntry> history) {}
 
     private record Topic(String localName, Uuid id) {}
 
@@ -61,6 +63,9 @@ public final class CheckpointDecoder {
         extendTables(update);
         try {
             return decodeRows(update);
+        } catch (IllegalArgumentException e) {
+            throw new IOException(
+                    "Checkpoint update from " + peerSite + " has an invalid history: " + e.getMessage(), e);
         } catch (IndexOutOfBoundsException e) {
             throw new IOException("Checkpoint update from " + peerSite + " has an invalid index: " + e.getMessage(), e);
         }
@@ -100,7 +105,12 @@ public final class CheckpointDecoder {
         int[] detailRows = update.getDetailRowDeltasList().stream()
                 .mapToInt(columns.detailRow::decode)
                 .toArray();
+        int[] transactionRows = update.getTransactionRowDeltasList().stream()
+                .mapToInt(columns.transactionRow::decode)
+                .toArray();
         int detailIndex = 0;
+        int transactionIndex = 0;
+        long transactionTimeMs = 0;
         List<Row> rows = new ArrayList<>();
         for (int rowIndex = 0; rowIndex < update.getOffsetDeltasCount(); rowIndex++) {
             int index = columns.position.decode(update.getPositionIndexDeltas(rowIndex));
@@ -108,7 +118,11 @@ public final class CheckpointDecoder {
             long offset = update.getOffsetDeltas(rowIndex)
                     + (isNew ? 0 : positions.get(index).getOffset());
             checkField(offset >= 0, "offset");
+            List<HistoryEntry> history = List.of();
             if (detailIndex < detailRows.length && detailRows[detailIndex] == rowIndex) {
+                if (update.containsHistories(detailIndex)) {
+                    history = HistoryCodec.decodeEntries(update.getHistoriesOrThrow(detailIndex));
+                }
                 ReceivedPosition detailed = decodeDetails(update, detailIndex++, columns, offset);
                 if (isNew) {
                     positions.add(detailed);
@@ -118,7 +132,14 @@ public final class CheckpointDecoder {
             }
             ReceivedPosition position = positions.get(index);
             position.setOffset(offset);
-            rows.add(new Row(position.group, position.partition, position.getCheckpoint()));
+            boolean transactional =
+                    transactionIndex < transactionRows.length && transactionRows[transactionIndex] == rowIndex;
+            transactionTimeMs += transactional ? update.getTransactionTimeDeltas(transactionIndex++) : 0;
+            rows.add(new Row(
+                    position.group,
+                    position.partition,
+                    position.getCheckpoint(transactional ? transactionTimeMs : 0),
+                    history));
         }
         return rows;
     }
@@ -137,7 +158,9 @@ public final class CheckpointDecoder {
                 new WireCheckpoint(
                         versions.get(columns.version.decode(update.getGenerationIndexDeltas(index))),
                         new OriginPosition(topic.id(), update.getLeaderEpochs(index), offset),
-                        metadata));
+                        metadata,
+                        update.getHistoryIdsOrDefault(index, 0),
+                        0));
     }
 
     private void checkField(boolean isValid, String field) throws IOException {

@@ -4,10 +4,14 @@ import io.sitemirror.client.OriginPartition;
 import io.sitemirror.worker.kafka.TopicIds;
 import io.sitemirror.worker.position.model.Checkpoint;
 import io.sitemirror.worker.proto.CheckpointUpdate;
+import io.sitemirror.worker.proto.HistoryEntries;
+import io.sitemirror.worker.proto.ReplicatedGroup;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.common.Uuid;
 
 /** Encodes the checkpoints of one connection as {@link CheckpointUpdate}s; {@link CheckpointDecoder} is its inverse. */
@@ -32,14 +36,17 @@ public final class CheckpointEncoder {
     private final Map<String, SentGroup> groups = new HashMap<>();
     private final Map<TopicKey, Integer> topics = new HashMap<>();
     private final Map<WireVersion, Integer> versions = new HashMap<>();
+    private final Set<Long> sentHistoryIds = new HashSet<>();
+    private final Map<Long, HistoryEntries> unsentHistories = new HashMap<>();
     private CheckpointUpdate.Builder update = CheckpointUpdate.newBuilder().setReset(true);
     private DeltaColumns columns = new DeltaColumns();
+    private long transactionTimeMs;
     private int textLength;
     private int positionCount;
 
     /** Returns the number of table entries, which only grows. */
     public int getTableSize() {
-        return positionCount + topics.size() + versions.size();
+        return positionCount + topics.size() + versions.size() + sentHistoryIds.size();
     }
 
     public boolean isFull() {
@@ -60,9 +67,29 @@ public final class CheckpointEncoder {
             }
             sent.setDetails(checkpoint);
         }
+        if (checkpoint.transactionTimeMs() != 0) {
+            update.addTransactionRowDeltas(columns.transactionRow.encode(update.getOffsetDeltasCount()))
+                    .addTransactionTimeDeltas(checkpoint.transactionTimeMs() - transactionTimeMs);
+            transactionTimeMs = checkpoint.transactionTimeMs();
+        }
         update.addPositionIndexDeltas(columns.position.encode(sent.index));
         update.addOffsetDeltas(checkpoint.position().offset() - sent.getOffset());
         sent.setOffset(checkpoint.position().offset());
+    }
+
+    /** Returns whether the connection has yet to send the chain of {@code historyId}. */
+    public boolean lacksHistory(long historyId) {
+        return historyId != 0 && !sentHistoryIds.contains(historyId);
+    }
+
+    /** Sends {@code chain} with the next checkpoint that has {@code historyId}, and a change besides its offset. */
+    public void addHistory(long historyId, HistoryEntries chain) {
+        unsentHistories.put(historyId, chain);
+    }
+
+    public void addFacts(ReplicatedGroup facts) {
+        update.addFacts(facts);
+        textLength += facts.getSerializedSize();
     }
 
     /** Returns the rows that were added since the last call. */
@@ -71,6 +98,7 @@ public final class CheckpointEncoder {
         update = CheckpointUpdate.newBuilder();
         columns = new DeltaColumns();
         textLength = 0;
+        transactionTimeMs = 0;
         return finished;
     }
 
@@ -102,6 +130,15 @@ public final class CheckpointEncoder {
         boolean longMetadata = Checkpoint.isLongMetadata(checkpoint.metadata());
         if (longMetadata) {
             update.putLongMetadata(update.getMetadataCount(), checkpoint.metadata());
+        }
+        if (checkpoint.historyId() != 0) {
+            update.putHistoryIds(update.getMetadataCount(), checkpoint.historyId());
+            HistoryEntries chain = unsentHistories.remove(checkpoint.historyId());
+            if (chain != null) {
+                update.putHistories(update.getMetadataCount(), chain);
+                textLength += chain.getSerializedSize();
+                sentHistoryIds.add(checkpoint.historyId());
+            }
         }
         update.addDetailRowDeltas(columns.detailRow.encode(update.getOffsetDeltasCount()))
                 .addGroupIndexDeltas(columns.group.encode(groupIndex))

@@ -20,6 +20,7 @@ final class DeltaColumns {
 
     final Column position = new Column();
     final Column detailRow = new Column();
+    final Column transactionRow = new Column();
     final Column group = new Column();
     final Column topic = new Column();
     final Column partition = new Column();

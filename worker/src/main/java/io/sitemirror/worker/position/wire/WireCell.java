@@ -10,6 +10,7 @@ class WireCell {
     private Uuid topicId;
     private String metadata;
     private int leaderEpoch;
+    private long historyId;
     private long offset;
 
     WireCell(WireCheckpoint checkpoint) {
@@ -17,10 +18,12 @@ class WireCell {
         topicId = checkpoint.position().topicId();
         metadata = checkpoint.metadata();
         leaderEpoch = checkpoint.position().leaderEpoch();
+        historyId = checkpoint.historyId();
     }
 
-    final WireCheckpoint getCheckpoint() {
-        return new WireCheckpoint(version, new OriginPosition(topicId, leaderEpoch, offset), metadata);
+    final WireCheckpoint getCheckpoint(long transactionTimeMs) {
+        return new WireCheckpoint(
+                version, new OriginPosition(topicId, leaderEpoch, offset), metadata, historyId, transactionTimeMs);
     }
 
     final void setDetails(WireCheckpoint checkpoint) {
@@ -28,6 +31,7 @@ class WireCell {
         topicId = checkpoint.position().topicId();
         metadata = checkpoint.metadata();
         leaderEpoch = checkpoint.position().leaderEpoch();
+        historyId = checkpoint.historyId();
     }
 
     final long getOffset() {
@@ -42,6 +46,7 @@ class WireCell {
         return Objects.equals(version, checkpoint.version())
                 && Objects.equals(topicId, checkpoint.position().topicId())
                 && metadata.equals(checkpoint.metadata())
-                && leaderEpoch == checkpoint.position().leaderEpoch();
+                && leaderEpoch == checkpoint.position().leaderEpoch()
+                && historyId == checkpoint.historyId();
     }
 }

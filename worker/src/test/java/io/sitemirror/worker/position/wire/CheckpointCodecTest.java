@@ -114,7 +114,13 @@ class CheckpointCodecTest {
                 "é".repeat(random.nextInt(9) / 8));
         String group = "group\n" + random.nextInt(5);
         OriginPartition partition = new OriginPartition(SITE_NAMES.get(random.nextInt(3)), "orders", random.nextInt(4));
-        target.addCheckpoint(group, partition, checkpoint.toWire());
-        return new CheckpointDecoder.Row(group, partition.toLocalPartition("east"), checkpoint.toWire());
+        WireCheckpoint sent = new WireCheckpoint(
+                generation,
+                checkpoint.position(),
+                checkpoint.metadata(),
+                random.nextInt(9) / 8,
+                random.nextBoolean() ? 0 : random.nextLong());
+        target.addCheckpoint(group, partition, sent);
+        return new CheckpointDecoder.Row(group, partition.toLocalPartition("east"), sent, List.of());
     }
 }
