@@ -122,6 +122,11 @@ abstract class Benchmark implements Callable<Integer> {
         boolean hasGroups = options.load.getGroupCount() > 0;
         report.putFinal("checkpoint_age_max_s", () -> hasGroups ? window.getMaxCheckpointAgeMs() / 1e3 : Double.NaN);
         report.putFinal(
+                "checkpoint_age_confirmed_max_s",
+                () -> hasGroups ? window.getMaxConfirmedCheckpointAgeMs() / 1e3 : Double.NaN);
+        report.putFinal(
+                "checker_lateness_max_s", () -> hasGroups ? window.getMaxObservationLatenessMs() / 1e3 : Double.NaN);
+        report.putFinal(
                 "translation_error_max", () -> hasGroups ? (double) window.getMaxTranslationError() : Double.NaN);
         report.putFinalText("translation_error_position", window::getMaxTranslationErrorPosition);
         report.putFinal(

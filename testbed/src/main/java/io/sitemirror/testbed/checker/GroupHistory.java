@@ -125,14 +125,20 @@ public final class GroupHistory {
         return target != site && nextObservationsMs.get(target) <= nowMs;
     }
 
-    /** Records the result of an {@code OffsetFetch} at {@code target}. */
-    public synchronized void recordObservation(int target, long[] offsets, int nowMs) {
+    /** Records the result of an {@code OffsetFetch} that was sent to {@code target} at {@code sentMs}. */
+    public synchronized void recordObservation(int target, long[] offsets, int sentMs, int nowMs) {
         if (target == site) {
             return;
         }
         int connectedSinceMs = getConnectedSinceMs(target);
+        int confirmedAgeMs = 0;
         for (int index = 0; index < positions.length; index++) {
             positions[index].recordObservation(target, offsets[index], connectedSinceMs, nowMs);
+            confirmedAgeMs = Math.max(confirmedAgeMs, positions[index].getAgeMs(target, connectedSinceMs, sentMs));
+        }
+        int latenessMs = nowMs - Math.max(nextObservationsMs.get(target), connectedSinceMs);
+        for (MeasurementWindow window : run.windows) {
+            window.recordObservation(confirmedAgeMs, latenessMs);
         }
         // Translations continue during a broker outage, so P4 is sampled at the full rate.
         boolean mirroring = run.outageSampling

@@ -22,6 +22,8 @@ public final class MeasurementWindow {
     private final AtomicIntegerArray maxLagsMs;
     private final Histogram commitAgesMs = new SynchronizedHistogram(SIGNIFICANT_DIGITS);
     private final LongAccumulator maxPositionAgeMs = new LongAccumulator(Math::max, 0);
+    private final LongAccumulator maxConfirmedAgeMs = new LongAccumulator(Math::max, 0);
+    private final LongAccumulator maxLatenessMs = new LongAccumulator(Math::max, 0);
     private final LongAccumulator maxLateClampDistance = new LongAccumulator(Math::max, 0);
     private final LongAccumulator maxUnaffectedAgeMs = new LongAccumulator(Math::max, 0);
     private final Set<GroupHistory> delayedGroups = ConcurrentHashMap.newKeySet();
@@ -67,6 +69,16 @@ public final class MeasurementWindow {
         return maxPositionAgeMs.get();
     }
 
+    /** Returns the highest age that a position had when a request was sent whose response showed it as stale. */
+    public long getMaxConfirmedCheckpointAgeMs() {
+        return maxConfirmedAgeMs.get();
+    }
+
+    /** Returns the longest time from when an observation was due until its result was recorded, outside outages. */
+    public long getMaxObservationLatenessMs() {
+        return maxLatenessMs.get();
+    }
+
     /** Returns the highest age of the positions outside the scope of the window's failure. */
     public long getMaxUnaffectedCheckpointAgeMs() {
         return maxUnaffectedAgeMs.get();
@@ -89,6 +101,11 @@ public final class MeasurementWindow {
     /** Returns the largest distance, in records, from a clamped position that was too old to the next retained commit. */
     public long getMaxLateClampDistance() {
         return maxLateClampDistance.get();
+    }
+
+    void recordObservation(int confirmedAgeMs, int latenessMs) {
+        maxConfirmedAgeMs.accumulate(confirmedAgeMs);
+        maxLatenessMs.accumulate(latenessMs);
     }
 
     void recordLateClamp(int recordCount) {

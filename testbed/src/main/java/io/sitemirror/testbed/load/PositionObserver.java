@@ -84,7 +84,7 @@ final class PositionObserver {
                 long[] offsets = result.get(group);
                 // A former coordinator's answer is older than that of the fetch that has replaced this one.
                 if (fetches.remove(group, fetch) && offsets != null) {
-                    group.recordObservation(site, offsets, nowMs);
+                    group.recordObservation(site, offsets, fetch.sentMs(), nowMs);
                 }
             }
         });

@@ -29,6 +29,25 @@ class PositionPromisesTest {
     }
 
     @Test
+    void lateObservationViolatesTheBoundAlthoughTheConfirmedAgeIsLow() {
+        history.observeTranslations(2);
+        MeasurementWindow window = history.checker.startWindow();
+        history.commitPosition(5);
+        int commitMs = history.nowMs;
+        history.nowMs += 700;
+        history.observeOffset(HARBOR, COPY_START + 5);
+
+        history.group.recordObservation(EAST, new long[] {COPY_START + 2}, commitMs + 1_000, commitMs + 3_000);
+        history.nowMs = commitMs + 11_000;
+        history.group.recordObservation(EAST, new long[] {COPY_START + 5}, commitMs + 4_000, history.nowMs);
+
+        assertThat(window.getMaxConfirmedCheckpointAgeMs()).isEqualTo(1_000);
+        assertThat(window.getMaxObservationLatenessMs()).isEqualTo(7_000);
+        assertThat(window.getMaxCheckpointAgeMs()).isEqualTo(11_000);
+        assertThat(history.finishRun()).containsOnlyKeys(ViolationKind.CHECKPOINT_TOO_OLD);
+    }
+
+    @Test
     void hasAllPositionsOnlyOnceEveryTargetHasShownOne() {
         ScriptedHistory newHistory = new ScriptedHistory(false);
         newHistory.writeAndCopyRecords(2);

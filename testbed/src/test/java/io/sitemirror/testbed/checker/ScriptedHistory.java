@@ -102,7 +102,7 @@ final class ScriptedHistory {
     }
 
     void observeOffset(int site, long offset) {
-        group.recordObservation(site, new long[] {offset}, nowMs);
+        group.recordObservation(site, new long[] {offset}, nowMs, nowMs);
     }
 
     void observeTranslations(int recordCount) {
