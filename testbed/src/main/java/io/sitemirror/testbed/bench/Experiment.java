@@ -32,8 +32,11 @@ public final class Experiment {
     /** A copy is current if it lacks no record older than this. */
     static final int CURRENT_LAG_MS = 1_000;
 
-    /** Lag is sampled precisely once the total backlog is below this many seconds of one flow. That is about 4 s before a recovery ends; the readers need up to 3 s to react. */
-    private static final int PRECISE_LAG_BACKLOG_S = 120;
+    /** Lag is sampled precisely from this long before the predicted end of a recovery. The readers need up to 1 s to react. */
+    private static final int PRECISE_LAG_MS = 3_000;
+
+    /** It also is once the total backlog is below this many seconds of one flow, because the last partitions drain slowly. */
+    private static final int PRECISE_LAG_BACKLOG_S = 30;
 
     private static final int POLL_INTERVAL_MS = 20;
     private static final int RECOVERY_PROGRESS_TIMEOUT_MS = 120_000;
@@ -205,7 +208,8 @@ public final class Experiment {
             if (sample.maxLagMs() <= CURRENT_LAG_MS) {
                 return sample.timeMs();
             }
-            if (sample.backlog() < PRECISE_LAG_BACKLOG_S * options.load.getRecordRate()) {
+            long drainedCount = getSamplesSince(sample.timeMs() - PRECISE_LAG_MS).get(0).backlog() - sample.backlog();
+            if (sample.backlog() < Math.max((double) drainedCount, PRECISE_LAG_BACKLOG_S * options.load.getRecordRate())) {
                 workload.setPreciseLag(true);
             }
             if (sample.backlog() < lowest.backlog()) {

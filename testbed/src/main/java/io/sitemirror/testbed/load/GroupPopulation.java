@@ -1,5 +1,6 @@
 package io.sitemirror.testbed.load;
 
+import io.sitemirror.worker.runtime.ThreadPriority;
 import io.sitemirror.testbed.checker.GroupHistory;
 import io.sitemirror.testbed.checker.MoveStatistics;
 import io.sitemirror.testbed.checker.PartitionHistory;
@@ -79,6 +80,7 @@ final class GroupPopulation {
                 site,
                 new GroupOffsetClient(observerLoop.getBrokerClient(), site),
                 new LogEndChecker(context.clock, site, observerLoop));
+        observerLoop.execute(ThreadPriority::raiseCurrentPriority);
         observerLoop.execute(() -> observerLoop.scheduleRepeatedly(OBSERVATION_TICK, observer::fetchDuePositions));
         return observer;
     }

@@ -2,6 +2,7 @@ package io.sitemirror.testbed.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.sitemirror.worker.runtime.ThreadPriority;
 import io.sitemirror.client.ClampedPosition;
 import io.sitemirror.testbed.checker.GroupHistory;
 import io.sitemirror.testbed.checker.PartitionHistory;
@@ -43,6 +44,7 @@ final class UnclampedPositionReader implements ClientTask {
 
     @Override
     public void run() throws InterruptedException {
+        ThreadPriority.raiseCurrentPriority();
         KafkaConsumer<byte[], byte[]> consumer = context.createConsumer(site, "unclamped", CONSUMER_PROPERTIES);
         try {
             while (!context.closed) {
