@@ -1,5 +1,7 @@
 package io.sitemirror.testbed.load;
 
+import io.sitemirror.worker.kafka.KafkaEventLoop;
+import io.sitemirror.worker.kafka.KafkaClients;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
@@ -22,12 +24,18 @@ final class ClientThreads {
                     }
                 },
                 "load-" + name);
-        thread.setUncaughtExceptionHandler((failedThread, failure) -> firstFailure.compareAndSet(
-                null, new IllegalStateException("Client " + name + " failed: " + failure, failure)));
+        recordFailureOf(thread, name);
         thread.setDaemon(true);
         thread.start();
         threads.add(thread);
         return thread;
+    }
+
+    /** Starts an event loop whose exception {@link #throwIfFailed} reports. The caller must close it. */
+    KafkaEventLoop startEventLoop(String name, KafkaClients clients) {
+        KafkaEventLoop eventLoop = clients.startEventLoop("load-" + name);
+        eventLoop.execute(() -> recordFailureOf(Thread.currentThread(), name));
+        return eventLoop;
     }
 
     void throwIfFailed() {
@@ -47,5 +55,10 @@ final class ClientThreads {
             Thread.currentThread().interrupt();
         }
         threads.forEach(Thread::interrupt);
+    }
+
+    private void recordFailureOf(Thread thread, String name) {
+        thread.setUncaughtExceptionHandler((failedThread, failure) -> firstFailure.compareAndSet(
+                null, new IllegalStateException("Client " + name + " failed: " + failure, failure)));
     }
 }

@@ -58,6 +58,11 @@ final class LoadContext {
         return !commitsPaused && !checker.getOutages().isDark(site);
     }
 
+    /** Returns whether stock clients write and read {@code partition}. They cost too much CPU time for all but the first topic. */
+    boolean usesStockClients(PartitionHistory partition) {
+        return partition.getId() % options.getPartitionCount() < LoadOptions.PARTITIONS_PER_TOPIC;
+    }
+
     int getSiteCount() {
         return bootstrapServers.size();
     }

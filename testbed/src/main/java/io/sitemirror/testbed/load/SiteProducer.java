@@ -1,5 +1,8 @@
 package io.sitemirror.testbed.load;
 
+import io.sitemirror.worker.kafka.KafkaClients;
+import java.util.stream.Collectors;
+import java.util.Set;
 import io.sitemirror.testbed.checker.EventId;
 import io.sitemirror.testbed.checker.OutageLog;
 import io.sitemirror.testbed.checker.PartitionHistory;
@@ -15,7 +18,10 @@ import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.jspecify.annotations.Nullable;
 
-/** Writes one site's records with a stock producer, which retries until the outcome of each write is known. */
+/**
+ * Writes one site's records, and retries until the outcome of each write is known. A stock producer writes the first topic, and
+ * all topics if the load has transactions or expiring producers. A {@link BatchProducer} writes the others.
+ */
 final class SiteProducer implements ClientTask {
     private static final int MIN_TICK_MS = 10;
     private static final int MAX_TICK_MS = 50;
@@ -71,10 +77,11 @@ final class SiteProducer implements ClientTask {
     private final int[] nextSequences;
     private final RecordGenerator generator;
     private final KafkaProducer<byte[], byte[]> producer;
+    private final @Nullable BatchProducer batchProducer;
     private final List<Write> uncommittedWrites = new ArrayList<>();
     private long transactionCount;
 
-    SiteProducer(LoadContext context, int site) {
+    SiteProducer(LoadContext context, int site, KafkaClients clients) {
         this.context = context;
         this.site = site;
         transactional = context.options.isTransactional();
@@ -102,15 +109,19 @@ final class SiteProducer implements ClientTask {
             properties.put(ProducerConfig.TRANSACTION_TIMEOUT_CONFIG, 900_000);
         }
         producer = new KafkaProducer<>(properties, new ByteArraySerializer(), new ByteArraySerializer());
+        Set<String> batchTopics = getTopics(false);
+        batchProducer = batchTopics.isEmpty()
+                ? null
+                : BatchProducer.start(
+                        context.threads.startEventLoop("batch-producer-" + site, clients),
+                        context.options.getCodec(),
+                        batchTopics);
     }
 
     @Override
     public void run() throws InterruptedException {
         try {
-            partitions.stream()
-                    .map(partition -> partition.getTopicPartition(site).topic())
-                    .distinct()
-                    .forEach(producer::partitionsFor);
+            getTopics(true).forEach(producer::partitionsFor);
             if (transactional) {
                 producer.initTransactions();
             }
@@ -119,8 +130,25 @@ final class SiteProducer implements ClientTask {
             }
             commitTransaction();
         } finally {
-            producer.close(context.closed ? Duration.ZERO : CLOSE_TIMEOUT);
+            try {
+                if (batchProducer != null) {
+                    batchProducer.close(context.closed ? Duration.ZERO : CLOSE_TIMEOUT);
+                }
+            } finally {
+                producer.close(context.closed ? Duration.ZERO : CLOSE_TIMEOUT);
+            }
         }
+    }
+
+    private boolean usesStockProducer(PartitionHistory partition) {
+        return transactional || context.options.hasExpiringProducers() || context.usesStockClients(partition);
+    }
+
+    private Set<String> getTopics(boolean ofStockProducer) {
+        return partitions.stream()
+                .filter(partition -> usesStockProducer(partition) == ofStockProducer)
+                .map(partition -> partition.getTopicPartition(site).topic())
+                .collect(Collectors.toSet());
     }
 
     private void sendScheduledRecords() throws InterruptedException {
@@ -148,7 +176,7 @@ final class SiteProducer implements ClientTask {
         }
     }
 
-    private void sendCommittedRecord() {
+    private void sendCommittedRecord() throws InterruptedException {
         if (transactional && uncommittedWrites.isEmpty()) {
             producer.beginTransaction();
         }
@@ -158,7 +186,7 @@ final class SiteProducer implements ClientTask {
         }
     }
 
-    private Write sendRecord(boolean aborted) {
+    private Write sendRecord(boolean aborted) throws InterruptedException {
         int keyRank = generator.drawKeyRank();
         int index = generator.selectPartitionIndex(keyRank);
         PartitionHistory partition = partitions.get(index);
@@ -167,11 +195,15 @@ final class SiteProducer implements ClientTask {
                 generator.createRecord(partition.getTopicPartition(site), id, keyRank, System.currentTimeMillis());
         Write write = new Write(index, id.sequence(), RecordGenerator.getPayloadSize(record));
         partition.recordSend(id.sequence());
-        producer.send(record, write);
+        if (batchProducer == null || usesStockProducer(partition)) {
+            producer.send(record, write);
+        } else {
+            batchProducer.sendRecord(record, write);
+        }
         return write;
     }
 
-    private void commitTransaction() {
+    private void commitTransaction() throws InterruptedException {
         if (uncommittedWrites.isEmpty()) {
             return;
         }

@@ -66,7 +66,7 @@ public final class Workload implements AutoCloseable {
         startReaders(LogReader.Mode.COMMITTED);
         startReaders(LogReader.Mode.UNCOMMITTED);
         for (int site = 0; site < sites.size(); site++) {
-            producerThreads.add(context.threads.startThread("producer-" + site, new SiteProducer(context, site)));
+            producerThreads.add(context.threads.startThread("producer-" + site, new SiteProducer(context, site, sites.get(site).clients())));
         }
     }
 
