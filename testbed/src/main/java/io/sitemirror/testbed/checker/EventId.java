@@ -1,5 +1,7 @@
 package io.sitemirror.testbed.checker;
 
+import org.apache.kafka.common.utils.Utils;
+import java.nio.ByteBuffer;
 import io.sitemirror.client.OriginHeader;
 import java.nio.charset.StandardCharsets;
 import java.util.zip.CRC32C;
@@ -35,24 +37,32 @@ public record EventId(int partitionId, int sequence) {
 
     /** Writes this ID over the first {@link #SIZE} bytes of the value or of the first header. */
     public void writeTo(long timestamp, byte @Nullable [] key, byte @Nullable [] value, Header[] headers) {
-        byte[] field = findIdField(value, headers);
+        ByteBuffer valueBuffer = Utils.wrapNullable(value);
+        ByteBuffer field = findIdField(valueBuffer, headers);
         if (field == null) {
             throw new IllegalArgumentException("Neither value nor headers[0] has " + SIZE + " bytes for the event ID");
         }
-        System.arraycopy(PREFIX, 0, field, 0, PREFIX.length);
+        field.put(0, PREFIX);
         writeHex(field, PARTITION_INDEX, SEQUENCE_INDEX, partitionId);
         writeHex(field, SEQUENCE_INDEX, CHECKSUM_INDEX, sequence);
-        field[END_INDEX] = '"';
-        writeHex(field, CHECKSUM_INDEX, END_INDEX, computeChecksum(field, timestamp, key, value, headers));
+        field.put(END_INDEX, (byte) '"');
+        writeHex(field, CHECKSUM_INDEX, END_INDEX, computeChecksum(timestamp, Utils.wrapNullable(key), valueBuffer, headers));
     }
 
     /** Returns the ID, or null if the record differs from a generated one in more than one last origin header. */
     public static @Nullable EventId readFrom(ConsumerRecord<byte[], byte[]> record) {
-        Header[] headers = record.headers().toArray();
-        byte[] field = findIdField(record.value(), headers);
+        return readFrom(
+                record.timestamp(),
+                Utils.wrapNullable(record.key()),
+                Utils.wrapNullable(record.value()),
+                record.headers().toArray());
+    }
+
+    /** Like {@link #readFrom(ConsumerRecord)}, for heap buffers. */
+    static @Nullable EventId readFrom(long timestamp, @Nullable ByteBuffer key, @Nullable ByteBuffer value, Header[] headers) {
+        ByteBuffer field = findIdField(value, headers);
         if (field == null
-                || readHex(field, CHECKSUM_INDEX, END_INDEX)
-                        != computeChecksum(field, record.timestamp(), record.key(), record.value(), headers)) {
+                || readHex(field, CHECKSUM_INDEX, END_INDEX) != computeChecksum(timestamp, key, value, headers)) {
             return null;
         }
         return new EventId(
@@ -64,35 +74,41 @@ public record EventId(int partitionId, int sequence) {
         return sequence % 2 != 0;
     }
 
-    private static byte @Nullable [] findIdField(byte @Nullable [] value, Header[] headers) {
-        byte[] field = (value == null || value.length == 0) && headers.length > 0 ? headers[0].value() : value;
-        return field != null && field.length >= SIZE ? field : null;
+    private static boolean isIdInHeader(@Nullable ByteBuffer value, Header[] headers) {
+        return (value == null || !value.hasRemaining()) && headers.length > 0;
     }
 
-    private static int computeChecksum(
-            byte[] idField, long timestamp, byte @Nullable [] key, byte @Nullable [] value, Header[] headers) {
+    private static @Nullable ByteBuffer findIdField(@Nullable ByteBuffer value, Header[] headers) {
+        ByteBuffer field = isIdInHeader(value, headers) ? Utils.wrapNullable(headers[0].value()) : value;
+        return field != null && field.remaining() >= SIZE ? field : null;
+    }
+
+    private static int computeChecksum(long timestamp, @Nullable ByteBuffer key, @Nullable ByteBuffer value, Header[] headers) {
+        boolean idInHeader = isIdInHeader(value, headers);
         CRC32C checksum = new CRC32C();
         addInt(checksum, (int) (timestamp >>> Integer.SIZE));
         addInt(checksum, (int) timestamp);
-        addField(checksum, key, idField);
-        addField(checksum, value, idField);
+        addField(checksum, key, false);
+        addField(checksum, value, !idInHeader);
         for (int index = 0; index < headers.length; index++) {
             Header header = headers[index];
             if (index < headers.length - 1 || !header.key().equals(OriginHeader.KEY)) {
-                addField(checksum, header.key().getBytes(StandardCharsets.UTF_8), idField);
-                addField(checksum, header.value(), idField);
+                addField(checksum, ByteBuffer.wrap(header.key().getBytes(StandardCharsets.UTF_8)), false);
+                addField(checksum, Utils.wrapNullable(header.value()), idInHeader && index == 0);
             }
         }
         return (int) checksum.getValue();
     }
 
-    private static void addField(CRC32C checksum, byte @Nullable [] field, byte[] idField) {
-        addInt(checksum, field == null ? -1 : field.length);
-        if (field == idField) {
-            checksum.update(idField, 0, CHECKSUM_INDEX);
-            checksum.update(idField, END_INDEX, idField.length - END_INDEX);
-        } else if (field != null) {
-            checksum.update(field);
+    private static void addField(CRC32C checksum, @Nullable ByteBuffer field, boolean holdsId) {
+        addInt(checksum, field == null ? -1 : field.remaining());
+        if (field != null) {
+            int startIndex = field.arrayOffset() + field.position();
+            if (holdsId) {
+                checksum.update(field.array(), startIndex, CHECKSUM_INDEX);
+            }
+            int skippedSize = holdsId ? END_INDEX : 0;
+            checksum.update(field.array(), startIndex + skippedSize, field.remaining() - skippedSize);
         }
     }
 
@@ -102,16 +118,16 @@ public record EventId(int partitionId, int sequence) {
         }
     }
 
-    private static void writeHex(byte[] bytes, int startIndex, int endIndex, int value) {
+    private static void writeHex(ByteBuffer field, int startIndex, int endIndex, int value) {
         for (int index = startIndex; index < endIndex; index++) {
-            bytes[index] = (byte) Character.forDigit((value >>> (4 * (endIndex - 1 - index))) & 0xf, 16);
+            field.put(index, (byte) Character.forDigit((value >>> (4 * (endIndex - 1 - index))) & 0xf, 16));
         }
     }
 
-    private static int readHex(byte[] bytes, int startIndex, int endIndex) {
+    private static int readHex(ByteBuffer field, int startIndex, int endIndex) {
         int value = 0;
         for (int index = startIndex; index < endIndex; index++) {
-            value = (value << 4) | Character.digit(bytes[index], 16);
+            value = (value << 4) | Character.digit(field.get(field.position() + index), 16);
         }
         return value;
     }

@@ -1,5 +1,8 @@
 package io.sitemirror.testbed.checker;
 
+import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.header.Header;
+import java.util.Arrays;
 import io.sitemirror.client.OriginHeader;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
@@ -144,19 +147,43 @@ public final class HistoryChecker {
             IsolationLevel isolation,
             ConsumerRecord<byte[], byte[]> record,
             int nowMs) {
-        EventId id = EventId.readFrom(record);
+        recordRead(partition, site, isolation, record.offset(), EventId.readFrom(record), record.headers().toArray(), nowMs);
+    }
+
+    /**
+     * Records a record of a fetched batch as a {@code read_uncommitted} reader of a copy receives it, and unless its transaction is
+     * {@code aborted}, as a {@code read_committed} reader does.
+     */
+    public void recordStoredRecord(PartitionHistory partition, int site, Record record, boolean aborted, int nowMs) {
+        EventId id = EventId.readFrom(record.timestamp(), record.key(), record.value(), record.headers());
+        if (!aborted) {
+            recordRead(partition, site, IsolationLevel.READ_COMMITTED, record.offset(), id, record.headers(), nowMs);
+        }
+        if (site != partition.getOrigin()) {
+            recordRead(partition, site, IsolationLevel.READ_UNCOMMITTED, record.offset(), id, record.headers(), nowMs);
+        }
+    }
+
+    private void recordRead(
+            PartitionHistory partition,
+            int site,
+            IsolationLevel isolation,
+            long offset,
+            @Nullable EventId id,
+            Header[] headers,
+            int nowMs) {
         if (id == null || id.partitionId() != partition.getId() || id.sequence() < 0) {
             run.violations.add(
                     classifyForeignRecord(id, partition, site),
                     1,
                     nowMs,
                     () -> partition.describe(site) + " has " + (id == null ? "a record that was never sent" : id)
-                            + " at offset " + record.offset() + " (" + isolation + ")");
+                            + " at offset " + offset + " (" + isolation + ")");
             return;
         }
         boolean mayBeRetry = run.producersExpire
-                && (site != partition.getOrigin() || record.headers().lastHeader(OriginHeader.KEY) == null);
-        partition.recordRead(site, isolation, record.offset(), id.sequence(), mayBeRetry, nowMs);
+                && (site != partition.getOrigin() || Arrays.stream(headers).noneMatch(header -> header.key().equals(OriginHeader.KEY)));
+        partition.recordRead(site, isolation, offset, id.sequence(), mayBeRetry, nowMs);
         if (site != partition.getOrigin() && isolation == IsolationLevel.READ_COMMITTED) {
             run.copiedRecordCount.increment();
         }

@@ -26,6 +26,7 @@ public final class PartitionHistory {
     private final TopicPartition[] topicPartitions;
     private final SiteLog[] logs;
     private final int[] readTimesMs;
+    private final long[] unstableOffsetCounts;
     private final IntArrayList acknowledgementTimesMs = new IntArrayList();
     /** The acknowledged offsets, by sequence, around each acknowledgement that arrived out of order. */
     private final NavigableMap<Integer, Long> offsetBounds = new TreeMap<>();
@@ -49,6 +50,7 @@ public final class PartitionHistory {
         topicPartitions[origin] = partition;
         logs = new SiteLog[topicPartitions.length];
         Arrays.setAll(logs, site -> new SiteLog(compacted));
+        unstableOffsetCounts = new long[logs.length];
         readTimesMs = new int[logs.length];
         Arrays.fill(readTimesMs, OutageLog.NEVER);
     }
@@ -120,6 +122,11 @@ public final class PartitionHistory {
     /** Records that the {@code read_committed} reader has everything that {@code site} held at {@code timeMs}. */
     public synchronized void recordReadTime(int site, int timeMs) {
         readTimesMs[site] = timeMs;
+    }
+
+    /** Records how many offsets an open transaction hides from a reader that derives both isolation levels from one fetch. */
+    public synchronized void recordUnstableOffsets(int site, long offsetCount) {
+        unstableOffsetCounts[site] = site == origin ? 0 : offsetCount;
     }
 
     /** Records the copy lag of a record that a low-latency reader received. */
@@ -257,7 +264,7 @@ public final class PartitionHistory {
     synchronized long countOutstanding() {
         long outstandingCount = pendingEndCheckCount;
         for (int site = 0; site < logs.length; site++) {
-            outstandingCount += logs[site].getDeferredLookupCount();
+            outstandingCount += logs[site].getDeferredLookupCount() + unstableOffsetCounts[site];
             for (IsolationLevel isolation : IsolationLevel.values()) {
                 outstandingCount += countUnread(site, isolation);
             }
@@ -284,6 +291,12 @@ public final class PartitionHistory {
                     () -> describe(site) + " has " + duplicateCount + " duplicates that its origin lacks (" + isolation
                             + ")");
         }
+        long unstableCount = unstableOffsetCounts[site];
+        run.violations.add(
+                ViolationKind.TRANSACTION_LEFT_OPEN,
+                unstableCount,
+                nowMs,
+                () -> describe(site) + " ends with " + unstableCount + " offsets of an open transaction");
         SiteLog log = logs[site];
         int lostCount = log.countMissingDelayedRecords();
         run.violations.add(

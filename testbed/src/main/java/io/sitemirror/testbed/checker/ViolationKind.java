@@ -11,6 +11,7 @@ public enum ViolationKind {
     RECORD_CORRUPTED(Promise.P2),
     RECORD_IN_WRONG_PARTITION(Promise.P2),
     ABORTED_RECORD_COPIED(Promise.P2),
+    TRANSACTION_LEFT_OPEN(Promise.P2),
     RECORD_RETURNED_TO_ORIGIN(Promise.P3),
     COPY_OF_COPY(Promise.P3),
     POSITION_SKIPS_RECORDS(Promise.P4),

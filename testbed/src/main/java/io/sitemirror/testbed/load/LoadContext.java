@@ -19,6 +19,10 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 
 /** The settings, controls and counters that all clients of one workload share. */
 final class LoadContext {
+    private static final int MIN_READ_INTERVAL_MS = 100;
+    private static final int MAX_READ_INTERVAL_MS = 1_000;
+    private static final int PARTITIONS_PER_INTERVAL_MS = 3;
+
     final LoadOptions options;
     final RunClock clock;
     final HistoryChecker checker;
@@ -61,6 +65,19 @@ final class LoadContext {
     /** Returns whether stock clients write and read {@code partition}. They cost too much CPU time for all but the first topic. */
     boolean usesStockClients(PartitionHistory partition) {
         return partition.getId() % options.getPartitionCount() < LoadOptions.PARTITIONS_PER_TOPIC;
+    }
+
+    /**
+     * Returns the time until a reader's next fetch. Client and broker pay for each partition that has data in a fetch, so the
+     * interval grows with the partition count.
+     *
+     * @param measuresLag whether the reader's results decide the lag of a copy
+     * @param phase the offset of the reader's fetches, as a fraction of the interval
+     */
+    long getReadDelayMs(boolean measuresLag, int intervalFactor, double phase) {
+        int scaledMs = Math.min(MAX_READ_INTERVAL_MS, options.getPartitionCount() / PARTITIONS_PER_INTERVAL_MS);
+        int intervalMs = intervalFactor * Math.max(MIN_READ_INTERVAL_MS, preciseLag && measuresLag ? 0 : scaledMs);
+        return intervalMs - (clock.getTimeMs() + (long) (phase * intervalMs)) % intervalMs;
     }
 
     int getSiteCount() {

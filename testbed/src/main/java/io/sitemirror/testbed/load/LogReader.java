@@ -20,20 +20,13 @@ import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 
 /**
- * Reads partitions of one site with a stock consumer, for the checker.
- *
- * <p>A consumer scans all its partitions after each socket read, so the partitions are divided among several readers.
- * Client and broker pay for each partition that has data in a fetch, so these readers fetch at staggered intervals
- * that grow with the partition count. A separate reader measures lag on a sample of partitions without waiting.
+ * Reads partitions of one site with a stock consumer, for the checker: those that no {@link FetchReader} reads, at intervals, or
+ * a sample of the copies without waiting, to measure their lag.
  */
 final class LogReader implements ClientTask {
     private static final int PROBED_PARTITIONS_PER_FLOW = 50;
-    private static final int MAX_PARTITIONS_PER_READER = 600;
     private static final int MAX_FETCH_BYTES = 16 << 20;
     private static final int RECORD_OVERHEAD_BYTES = 130;
-    private static final int MIN_FETCH_INTERVAL_MS = 100;
-    private static final int MAX_FETCH_INTERVAL_MS = 1_000;
-    private static final int PARTITIONS_PER_INTERVAL_MS = 3;
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(200);
 
     enum Mode {
@@ -55,7 +48,6 @@ final class LogReader implements ClientTask {
     private final Mode mode;
     private final Map<TopicPartition, PartitionHistory> partitions;
     private final boolean hasCopies;
-    private final double phase;
 
     /** When the last poll ended and sent the fetch whose records the next poll returns. */
     private int fetchMs;
@@ -63,8 +55,7 @@ final class LogReader implements ClientTask {
     /** The earliest time at which those records can have arrived. */
     private int previousFetchMs;
 
-    private LogReader(LoadContext context, int site, Mode mode, List<PartitionHistory> selection, double phase) {
-        this.phase = phase;
+    private LogReader(LoadContext context, int site, Mode mode, List<PartitionHistory> selection) {
         this.context = context;
         this.site = site;
         this.mode = mode;
@@ -73,22 +64,13 @@ final class LogReader implements ClientTask {
                 .collect(Collectors.toMap(partition -> partition.getTopicPartition(site), Function.identity()));
     }
 
-    static List<LogReader> createReaders(LoadContext context, int site, Mode mode) {
+    static LogReader create(LoadContext context, int site, Mode mode) {
         List<PartitionHistory> selection = switch (mode) {
-            case COMMITTED -> context.checker.getPartitions();
-            case UNCOMMITTED -> context.getPartitionsByOrigin(origin -> origin != site);
+            case COMMITTED -> context.checker.getPartitions().stream().filter(context::usesStockClients).toList();
+            case UNCOMMITTED -> context.getPartitionsByOrigin(origin -> origin != site).stream().filter(context::usesStockClients).toList();
             case LAG_PROBE -> sampleCopies(context, site);
         };
-        List<LogReader> readers = new ArrayList<>();
-        for (int start = 0; start < selection.size(); start += MAX_PARTITIONS_PER_READER) {
-            readers.add(new LogReader(
-                    context,
-                    site,
-                    mode,
-                    selection.subList(start, Math.min(selection.size(), start + MAX_PARTITIONS_PER_READER)),
-                    (double) start / selection.size()));
-        }
-        return readers;
+        return new LogReader(context, site, mode, selection);
     }
 
     @Override
@@ -120,20 +102,12 @@ final class LogReader implements ClientTask {
                 previousFetchMs = fetchMs;
                 fetchMs = nowMs;
                 if (!fetchFull && mode != Mode.LAG_PROBE) {
-                    waitForNextFetch();
+                    Thread.sleep(context.getReadDelayMs(mode == Mode.COMMITTED && hasCopies, mode.intervalFactor, 0));
                 }
             }
         } finally {
             consumer.close(CloseOptions.timeout(Duration.ZERO));
         }
-    }
-
-    private void waitForNextFetch() throws InterruptedException {
-        int scaledMs =
-                Math.min(MAX_FETCH_INTERVAL_MS, context.options.getPartitionCount() / PARTITIONS_PER_INTERVAL_MS);
-        boolean precise = context.preciseLag && mode == Mode.COMMITTED && hasCopies;
-        int intervalMs = mode.intervalFactor * Math.max(MIN_FETCH_INTERVAL_MS, precise ? 0 : scaledMs);
-        Thread.sleep(intervalMs - (context.clock.getTimeMs() + (long) (phase * intervalMs)) % intervalMs);
     }
 
     /** Returns the approximate size of the fetch response. */

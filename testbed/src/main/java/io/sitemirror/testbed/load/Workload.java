@@ -1,5 +1,7 @@
 package io.sitemirror.testbed.load;
 
+import io.sitemirror.testbed.checker.PartitionHistory;
+import io.sitemirror.worker.kafka.KafkaEventLoop;
 import io.sitemirror.testbed.checker.FailureScope;
 import io.sitemirror.testbed.checker.HistoryChecker;
 import io.sitemirror.testbed.checker.MoveStatistics;
@@ -17,6 +19,8 @@ public final class Workload implements AutoCloseable {
     /** What is outstanding counts as lost once nothing has arrived for this long. */
     private static final int PROGRESS_TIMEOUT_MS = 30_000;
 
+    private static final int PARTITIONS_PER_READER = 600;
+    private static final int READERS_PER_THREAD = 3;
     private static final int POLL_INTERVAL_MS = 200;
     private static final int PRODUCER_STOP_TIMEOUT_MS = 60_000;
 
@@ -26,6 +30,7 @@ public final class Workload implements AutoCloseable {
     private final GroupPopulation groups;
     private final List<PositionObserver> observers = new ArrayList<>();
 
+    private final List<KafkaEventLoop> readerLoops = new ArrayList<>();
     private final List<Thread> producerThreads = new ArrayList<>();
 
     private boolean lagProbesStarted;
@@ -66,6 +71,7 @@ public final class Workload implements AutoCloseable {
         startReaders(LogReader.Mode.COMMITTED);
         startReaders(LogReader.Mode.UNCOMMITTED);
         for (int site = 0; site < sites.size(); site++) {
+            startFetchReaders(site);
             producerThreads.add(context.threads.startThread("producer-" + site, new SiteProducer(context, site, sites.get(site).clients())));
         }
     }
@@ -192,6 +198,7 @@ public final class Workload implements AutoCloseable {
     public void close() {
         context.closed = true;
         context.finishing = true;
+        readerLoops.forEach(KafkaEventLoop::close);
         sites.forEach(SiteClients::close);
         context.threads.stopThreads();
     }
@@ -212,8 +219,28 @@ public final class Workload implements AutoCloseable {
 
     private void startReaders(LogReader.Mode mode) {
         for (int site = 0; site < sites.size(); site++) {
-            LogReader.createReaders(context, site, mode)
-                    .forEach(reader -> context.threads.startThread(mode + "-reader", reader));
+            context.threads.startThread(mode + "-reader", LogReader.create(context, site, mode));
+        }
+    }
+
+    private void startFetchReaders(int site) {
+        List<PartitionHistory> partitions = context.checker.getPartitions().stream()
+                .filter(partition -> !context.usesStockClients(partition))
+                .toList();
+        for (int start = 0; start < partitions.size(); start += PARTITIONS_PER_READER) {
+            int readerIndex = start / PARTITIONS_PER_READER % READERS_PER_THREAD;
+            if (readerIndex == 0) {
+                readerLoops.add(context.threads.startEventLoop("reader-" + site, sites.get(site).clients()));
+            }
+            KafkaEventLoop eventLoop = readerLoops.get(readerLoops.size() - 1);
+            FetchReader reader = new FetchReader(
+                    context,
+                    site,
+                    partitions.subList(start, Math.min(partitions.size(), start + PARTITIONS_PER_READER)),
+                    eventLoop,
+                    readerIndex,
+                    (double) start / partitions.size());
+            eventLoop.execute(reader::startRound);
         }
     }
 }
