@@ -208,8 +208,10 @@ public final class Experiment {
             if (sample.maxLagMs() <= CURRENT_LAG_MS) {
                 return sample.timeMs();
             }
-            long drainedCount = getSamplesSince(sample.timeMs() - PRECISE_LAG_MS).get(0).backlog() - sample.backlog();
-            if (sample.backlog() < Math.max((double) drainedCount, PRECISE_LAG_BACKLOG_S * options.load.getRecordRate())) {
+            long drainedCount =
+                    getSamplesSince(sample.timeMs() - PRECISE_LAG_MS).get(0).backlog() - sample.backlog();
+            if (sample.backlog()
+                    < Math.max((double) drainedCount, PRECISE_LAG_BACKLOG_S * options.load.getRecordRate())) {
                 workload.setPreciseLag(true);
             }
             if (sample.backlog() < lowest.backlog()) {

@@ -1,12 +1,12 @@
 package io.sitemirror.testbed.checker;
 
-import org.apache.kafka.common.utils.Utils;
-import java.nio.ByteBuffer;
 import io.sitemirror.client.OriginHeader;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.zip.CRC32C;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +46,11 @@ public record EventId(int partitionId, int sequence) {
         writeHex(field, PARTITION_INDEX, SEQUENCE_INDEX, partitionId);
         writeHex(field, SEQUENCE_INDEX, CHECKSUM_INDEX, sequence);
         field.put(END_INDEX, (byte) '"');
-        writeHex(field, CHECKSUM_INDEX, END_INDEX, computeChecksum(timestamp, Utils.wrapNullable(key), valueBuffer, headers));
+        writeHex(
+                field,
+                CHECKSUM_INDEX,
+                END_INDEX,
+                computeChecksum(timestamp, Utils.wrapNullable(key), valueBuffer, headers));
     }
 
     /** Returns the ID, or null if the record differs from a generated one in more than one last origin header. */
@@ -59,7 +63,8 @@ public record EventId(int partitionId, int sequence) {
     }
 
     /** Like {@link #readFrom(ConsumerRecord)}, for heap buffers. */
-    static @Nullable EventId readFrom(long timestamp, @Nullable ByteBuffer key, @Nullable ByteBuffer value, Header[] headers) {
+    static @Nullable EventId readFrom(
+            long timestamp, @Nullable ByteBuffer key, @Nullable ByteBuffer value, Header[] headers) {
         ByteBuffer field = findIdField(value, headers);
         if (field == null
                 || readHex(field, CHECKSUM_INDEX, END_INDEX) != computeChecksum(timestamp, key, value, headers)) {
@@ -83,7 +88,8 @@ public record EventId(int partitionId, int sequence) {
         return field != null && field.remaining() >= SIZE ? field : null;
     }
 
-    private static int computeChecksum(long timestamp, @Nullable ByteBuffer key, @Nullable ByteBuffer value, Header[] headers) {
+    private static int computeChecksum(
+            long timestamp, @Nullable ByteBuffer key, @Nullable ByteBuffer value, Header[] headers) {
         boolean idInHeader = isIdInHeader(value, headers);
         CRC32C checksum = new CRC32C();
         addInt(checksum, (int) (timestamp >>> Integer.SIZE));

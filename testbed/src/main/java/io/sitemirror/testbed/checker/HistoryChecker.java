@@ -1,11 +1,9 @@
 package io.sitemirror.testbed.checker;
 
-import org.apache.kafka.common.record.internal.Record;
-import org.apache.kafka.common.header.Header;
-import java.util.Arrays;
 import io.sitemirror.client.OriginHeader;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
@@ -19,6 +17,8 @@ import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.record.internal.Record;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -147,7 +147,14 @@ public final class HistoryChecker {
             IsolationLevel isolation,
             ConsumerRecord<byte[], byte[]> record,
             int nowMs) {
-        recordRead(partition, site, isolation, record.offset(), EventId.readFrom(record), record.headers().toArray(), nowMs);
+        recordRead(
+                partition,
+                site,
+                isolation,
+                record.offset(),
+                EventId.readFrom(record),
+                record.headers().toArray(),
+                nowMs);
     }
 
     /**
@@ -182,7 +189,9 @@ public final class HistoryChecker {
             return;
         }
         boolean mayBeRetry = run.producersExpire
-                && (site != partition.getOrigin() || Arrays.stream(headers).noneMatch(header -> header.key().equals(OriginHeader.KEY)));
+                && (site != partition.getOrigin()
+                        || Arrays.stream(headers)
+                                .noneMatch(header -> header.key().equals(OriginHeader.KEY)));
         partition.recordRead(site, isolation, offset, id.sequence(), mayBeRetry, nowMs);
         if (site != partition.getOrigin() && isolation == IsolationLevel.READ_COMMITTED) {
             run.copiedRecordCount.increment();

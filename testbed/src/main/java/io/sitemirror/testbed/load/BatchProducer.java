@@ -134,8 +134,9 @@ final class BatchProducer {
         brokers.send(
                 BrokerClient.ANY_BROKER,
                 ConnectionRange.LOOKUP_INDEX,
-                new InitProducerIdRequest.Builder(
-                        new InitProducerIdRequestData().setTransactionalId(null).setTransactionTimeoutMs(Integer.MAX_VALUE)),
+                new InitProducerIdRequest.Builder(new InitProducerIdRequestData()
+                        .setTransactionalId(null)
+                        .setTransactionTimeoutMs(Integer.MAX_VALUE)),
                 (InitProducerIdResponse response) -> {
                     if (response.error() == Errors.NONE) {
                         eventLoop.scheduleRepeatedly(REQUEST_INTERVAL, () -> sendRequests(response.data()));
@@ -215,9 +216,12 @@ final class BatchProducer {
                 // The versions before transactions V2 identify topics by name.
                 ProduceRequest.builder(data, true),
                 (ProduceResponse response) -> {
-                    response.data().responses().forEach(topic -> topic.partitionResponses()
-                            .forEach(result -> applyResult(
-                                    request.partitions.get(new TopicPartition(topic.name(), result.index())), result)));
+                    response.data()
+                            .responses()
+                            .forEach(topic -> topic.partitionResponses()
+                                    .forEach(result -> applyResult(
+                                            request.partitions.get(new TopicPartition(topic.name(), result.index())),
+                                            result)));
                     finishRequest(brokerId, request);
                 },
                 failure -> finishRequest(brokerId, request));
@@ -225,7 +229,8 @@ final class BatchProducer {
 
     private void applyResult(@Nullable Partition partition, PartitionProduceResponse result) {
         if (partition == null || partition.batch == null) {
-            throw new IllegalStateException("The Produce response has partition " + result.index() + ", which was not requested");
+            throw new IllegalStateException(
+                    "The Produce response has partition " + result.index() + ", which was not requested");
         }
         Exception failure = Errors.forCode(result.errorCode()).exception();
         if (failure instanceof RetriableException) {

@@ -1,7 +1,7 @@
 package io.sitemirror.testbed.load;
 
-import io.sitemirror.worker.kafka.KafkaEventLoop;
 import io.sitemirror.worker.kafka.KafkaClients;
+import io.sitemirror.worker.kafka.KafkaEventLoop;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;

@@ -85,7 +85,8 @@ final class FetchReader {
         connectionIndex = ConnectionRange.INDEX_COUNT + readerIndex;
         hasCopies = partitions.stream().anyMatch(partition -> partition.getOrigin() != site);
         entries = partitions.stream()
-                .map(partition -> new Entry(new FetchCursor(context.checker, partition, site, context.clock.getTimeMs())))
+                .map(partition ->
+                        new Entry(new FetchCursor(context.checker, partition, site, context.clock.getTimeMs())))
                 .toList();
     }
 

@@ -1,10 +1,10 @@
 package io.sitemirror.testbed.load;
 
-import io.sitemirror.worker.runtime.ThreadPriority;
 import io.sitemirror.testbed.checker.GroupHistory;
 import io.sitemirror.testbed.checker.MoveStatistics;
 import io.sitemirror.testbed.checker.PartitionHistory;
 import io.sitemirror.worker.kafka.KafkaEventLoop;
+import io.sitemirror.worker.runtime.ThreadPriority;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -66,8 +66,14 @@ final class LogReader implements ClientTask {
 
     static LogReader create(LoadContext context, int site, Mode mode) {
         List<PartitionHistory> selection = switch (mode) {
-            case COMMITTED -> context.checker.getPartitions().stream().filter(context::usesStockClients).toList();
-            case UNCOMMITTED -> context.getPartitionsByOrigin(origin -> origin != site).stream().filter(context::usesStockClients).toList();
+            case COMMITTED ->
+                context.checker.getPartitions().stream()
+                        .filter(context::usesStockClients)
+                        .toList();
+            case UNCOMMITTED ->
+                context.getPartitionsByOrigin(origin -> origin != site).stream()
+                        .filter(context::usesStockClients)
+                        .toList();
             case LAG_PROBE -> sampleCopies(context, site);
         };
         return new LogReader(context, site, mode, selection);

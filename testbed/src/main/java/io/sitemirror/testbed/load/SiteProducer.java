@@ -1,15 +1,15 @@
 package io.sitemirror.testbed.load;
 
-import io.sitemirror.worker.kafka.KafkaClients;
-import java.util.stream.Collectors;
-import java.util.Set;
 import io.sitemirror.testbed.checker.EventId;
 import io.sitemirror.testbed.checker.OutageLog;
 import io.sitemirror.testbed.checker.PartitionHistory;
+import io.sitemirror.worker.kafka.KafkaClients;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerConfig;

@@ -2,10 +2,10 @@ package io.sitemirror.testbed.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.sitemirror.worker.runtime.ThreadPriority;
 import io.sitemirror.client.ClampedPosition;
 import io.sitemirror.testbed.checker.GroupHistory;
 import io.sitemirror.testbed.checker.PartitionHistory;
+import io.sitemirror.worker.runtime.ThreadPriority;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HashMap;

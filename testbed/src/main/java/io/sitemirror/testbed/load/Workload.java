@@ -1,10 +1,10 @@
 package io.sitemirror.testbed.load;
 
-import io.sitemirror.testbed.checker.PartitionHistory;
-import io.sitemirror.worker.kafka.KafkaEventLoop;
 import io.sitemirror.testbed.checker.FailureScope;
 import io.sitemirror.testbed.checker.HistoryChecker;
 import io.sitemirror.testbed.checker.MoveStatistics;
+import io.sitemirror.testbed.checker.PartitionHistory;
+import io.sitemirror.worker.kafka.KafkaEventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -72,7 +72,9 @@ public final class Workload implements AutoCloseable {
         startReaders(LogReader.Mode.UNCOMMITTED);
         for (int site = 0; site < sites.size(); site++) {
             startFetchReaders(site);
-            producerThreads.add(context.threads.startThread("producer-" + site, new SiteProducer(context, site, sites.get(site).clients())));
+            producerThreads.add(context.threads.startThread(
+                    "producer-" + site,
+                    new SiteProducer(context, site, sites.get(site).clients())));
         }
     }
 
@@ -230,7 +232,8 @@ public final class Workload implements AutoCloseable {
         for (int start = 0; start < partitions.size(); start += PARTITIONS_PER_READER) {
             int readerIndex = start / PARTITIONS_PER_READER % READERS_PER_THREAD;
             if (readerIndex == 0) {
-                readerLoops.add(context.threads.startEventLoop("reader-" + site, sites.get(site).clients()));
+                readerLoops.add(context.threads.startEventLoop(
+                        "reader-" + site, sites.get(site).clients()));
             }
             KafkaEventLoop eventLoop = readerLoops.get(readerLoops.size() - 1);
             FetchReader reader = new FetchReader(

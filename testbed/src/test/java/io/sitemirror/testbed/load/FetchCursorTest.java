@@ -72,7 +72,11 @@ class FetchCursorTest {
         "0 -1 1 2, ABORTED_RECORD_COPIED"
     })
     void wrongSequenceIsAViolation(String sequences, ViolationKind expectedKind) {
-        copy.appendBatch("none", createRecords(Arrays.stream(sequences.split(" ")).mapToInt(Integer::parseInt).toArray()));
+        copy.appendBatch(
+                "none",
+                createRecords(Arrays.stream(sequences.split(" "))
+                        .mapToInt(Integer::parseInt)
+                        .toArray()));
         assertThat(readCopyAndFinish()).containsKey(expectedKind);
     }
 
@@ -116,16 +120,19 @@ class FetchCursorTest {
 
     @Test
     void unreadRecordsCountAsLagOnceTheReadIsOverdue() {
-        assertThat(cursor.applyFetch(copy.fetchAll(), 100, BufferSupplier.NO_CACHING)).isTrue();
+        assertThat(cursor.applyFetch(copy.fetchAll(), 100, BufferSupplier.NO_CACHING))
+                .isTrue();
         copy.appendBatch("none", createRecords(0));
-        assertThat(cursor.applyFetch(copy.fetchAll().setLastStableOffset(3), 1_100, BufferSupplier.NO_CACHING)).isFalse();
+        assertThat(cursor.applyFetch(copy.fetchAll().setLastStableOffset(3), 1_100, BufferSupplier.NO_CACHING))
+                .isFalse();
         assertThat(partition.getLagMs(COPY, 3_000)).isEqualTo(100);
         cursor.recordOverdueRead(2_000);
         assertThat(partition.getLagMs(COPY, 3_000)).isEqualTo(2_000);
     }
 
     private Map<ViolationKind, Long> readCopyAndFinish() {
-        assertThat(cursor.applyFetch(copy.fetchAll(), 0, BufferSupplier.NO_CACHING)).isTrue();
+        assertThat(cursor.applyFetch(copy.fetchAll(), 0, BufferSupplier.NO_CACHING))
+                .isTrue();
         Map<ViolationKind, Long> violations = new EnumMap<>(ViolationKind.class);
         checker.finish(0).forEach(verdict -> violations.putAll(verdict.violations()));
         return violations;
@@ -148,16 +155,24 @@ class FetchCursorTest {
         int unstableOffsetCount;
 
         void appendBatch(String codec, SimpleRecord[] records) {
-            bytes.put(MemoryRecords.withRecords(endOffset, Compression.of(codec).build(), records).buffer());
+            bytes.put(MemoryRecords.withRecords(endOffset, Compression.of(codec).build(), records)
+                    .buffer());
             endOffset += records.length;
         }
 
         void appendTransaction(ControlRecordType outcome, int... sequences) {
             if (outcome == ControlRecordType.ABORT) {
-                abortedTransactions.add(new AbortedTransaction().setProducerId(PRODUCER_ID).setFirstOffset(endOffset));
+                abortedTransactions.add(
+                        new AbortedTransaction().setProducerId(PRODUCER_ID).setFirstOffset(endOffset));
             }
             bytes.put(MemoryRecords.withTransactionalRecords(
-                            endOffset, Compression.NONE, PRODUCER_ID, (short) 0, 0, RecordBatch.NO_PARTITION_LEADER_EPOCH, createRecords(sequences))
+                            endOffset,
+                            Compression.NONE,
+                            PRODUCER_ID,
+                            (short) 0,
+                            0,
+                            RecordBatch.NO_PARTITION_LEADER_EPOCH,
+                            createRecords(sequences))
                     .buffer());
             endOffset += sequences.length;
             MemoryRecords.writeEndTransactionalMarker(
