@@ -21,6 +21,7 @@
     <module>test-support</module>
     <module>client</module>
     <module>worker</module>
+    <module>gateway</module>
     <module>testbed</module>
     <module>packaging</module>
   </modules>

@@ -38,6 +38,7 @@
               <sourceDirectories>
                 <directory>${project.basedir}/../client/src</directory>
                 <directory>${project.basedir}/../worker/src</directory>
+                <directory>${project.basedir}/../gateway/src</directory>
                 <directory>${project.basedir}/../testbed/src</directory>
                 <directory>${project.basedir}/../packaging/src</directory>
               </sourceDirectories>

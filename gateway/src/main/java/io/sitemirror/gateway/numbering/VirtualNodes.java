@@ -1,0 +1,34 @@
+package io.sitemirror.gateway.numbering;
+
+import io.sitemirror.worker.config.HostPort;
+
+/**
+ * Gives each broker of each site a node ID and a port. Both follow from the broker ID alone, so gateways can share one
+ * advertised address. Node {@link #BOOTSTRAP_NODE_ID} stands for any broker, and leads the placeholder partitions.
+ *
+ * @param advertisedAddress the address of the bootstrap node; node {@code n} has the port {@code n} above it
+ * @param nodesPerSite the broker IDs of a site must differ modulo this number
+ */
+public record VirtualNodes(HostPort advertisedAddress, int nodesPerSite) {
+    public static final int BOOTSTRAP_NODE_ID = 0;
+
+    public VirtualNodes {
+        if (nodesPerSite < 1) {
+            throw new IllegalArgumentException("nodesPerSite must be positive, but is " + nodesPerSite);
+        }
+    }
+
+    /** Returns -1 for the {@code brokerId} -1, which means no broker. */
+    public int toNodeId(int slot, int brokerId) {
+        return brokerId < 0 ? -1 : 1 + slot * nodesPerSite + brokerId % nodesPerSite;
+    }
+
+    /** Returns the number of node IDs, including the bootstrap node. */
+    public int countNodes(int siteCount) {
+        return 1 + siteCount * nodesPerSite;
+    }
+
+    public int getAdvertisedPort(int nodeId) {
+        return advertisedAddress.port() + nodeId;
+    }
+}

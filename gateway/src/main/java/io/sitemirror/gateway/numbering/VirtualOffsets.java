@@ -1,0 +1,55 @@
+package io.sitemirror.gateway.numbering;
+
+/**
+ * Numbers a record as {@code incarnation * 2^48 + leaderEpoch * 2^30 + offset}, from its coordinates at its origin.
+ *
+ * <p>The terms are added and not concatenated, so an offset may exceed 2^30. A leader epoch only has to advance the
+ * number by more than the length of a lost tail. Virtual offsets can therefore be compared but not decoded.
+ */
+public final class VirtualOffsets {
+    /** The position before every record. It is never out of range. */
+    public static final long BEGINNING = 0;
+
+    /** Virtual offsets increase across a lost tail of at most this many offsets. */
+    public static final long EPOCH_STEP = 1L << 30;
+
+    /** Up to this incarnation, every position is exact in a {@code double}. */
+    public static final int MAX_DOUBLE_SAFE_INCARNATION = 31;
+
+    private static final int INCARNATION_SHIFT = 48;
+    private static final int MAX_INCARNATION = (int) (Long.MAX_VALUE >> INCARNATION_SHIFT);
+
+    private VirtualOffsets() {}
+
+    /** Returns whether the position after this record is within its incarnation's interval. */
+    public static boolean isEncodable(int incarnation, int leaderEpoch, long offset) {
+        return incarnation >= 0
+                && incarnation <= MAX_INCARNATION
+                && leaderEpoch >= -1
+                && offset >= 0
+                && offset < (1L << INCARNATION_SHIFT) - 1 - Math.max(leaderEpoch, 0) * EPOCH_STEP;
+    }
+
+    /**
+     * Returns the virtual offset of a record.
+     *
+     * @param leaderEpoch -1 for a record that predates leader epochs
+     * @throws IllegalArgumentException unless the arguments are {@linkplain #isEncodable encodable}
+     */
+    public static long encodeOffset(int incarnation, int leaderEpoch, long offset) {
+        if (!isEncodable(incarnation, leaderEpoch, offset)) {
+            throw new IllegalArgumentException("No virtual offset exists for incarnation=%d, leaderEpoch=%d, offset=%d"
+                    .formatted(incarnation, leaderEpoch, offset));
+        }
+        return ((long) incarnation << INCARNATION_SHIFT) + Math.max(leaderEpoch, 0) * EPOCH_STEP + offset;
+    }
+
+    public static int getIncarnation(long virtualOffset) {
+        return (int) (virtualOffset >> INCARNATION_SHIFT);
+    }
+
+    /** Returns {@code to - from} in origin offsets, if both are in one incarnation and less than 2^29 offsets apart. */
+    public static long estimateDistance(long from, long to) {
+        return Math.floorMod(to - from + EPOCH_STEP / 2, EPOCH_STEP) - EPOCH_STEP / 2;
+    }
+}

@@ -1,0 +1,204 @@
+package io.sitemirror.gateway.transport;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.RecvByteBufAllocator;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.GlobalEventExecutor;
+import io.sitemirror.worker.config.HostPort;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The threads, sockets and buffers of one gateway. Thread-safe. */
+public final class EventLoops implements AutoCloseable {
+    /** The prefix of the event loops' thread names. */
+    public static final String THREAD_NAME = "gateway-io";
+
+    private static final Logger LOG = LoggerFactory.getLogger(EventLoops.class);
+    private static final int CONNECT_TIMEOUT_MS = 3_000;
+    private static final int PAGE_BYTES = 8 << 10;
+    /** Chunks of 16 MiB, so that the largest usual response is pooled. */
+    private static final int CHUNK_ORDER = 11;
+
+    private static final RecvByteBufAllocator READ_SIZES =
+            new AdaptiveRecvByteBufAllocator(1 << 10, 2 << 10, 256 << 10);
+
+    private final EventLoopGroup group;
+    private final ChannelGroup clients = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
+    /** Name resolution blocks, so it does not run on an event loop. */
+    private final ExecutorService resolver =
+            Executors.newFixedThreadPool(4, new DefaultThreadFactory("gateway-dns", true));
+
+    private final ByteBufAllocator allocator;
+    private final Limits limits;
+    private final MemoryBudget requestBudget;
+    private final MemoryBudget responseBudget;
+
+    public EventLoops(int threadCount, Limits limits) {
+        this.limits = limits;
+        group = new MultiThreadIoEventLoopGroup(
+                threadCount,
+                new DefaultThreadFactory(THREAD_NAME, true),
+                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+        allocator = new PooledByteBufAllocator(true, threadCount, threadCount, PAGE_BYTES, CHUNK_ORDER, 256, 64, false);
+        requestBudget = new MemoryBudget(limits.bufferedBytes());
+        responseBudget = new MemoryBudget(limits.bufferedBytes());
+    }
+
+    /**
+     * Listens until {@link #close}, and returns the bound port.
+     *
+     * @param handlerFactory is called on the event loop of each accepted connection
+     */
+    public int listen(
+            HostPort address,
+            @Nullable TlsContext tls,
+            Function<AcceptedClient, CompletableFuture<RequestHandler>> handlerFactory)
+            throws IOException {
+        ChannelFuture binding = new ServerBootstrap()
+                .group(group)
+                .channel(Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        acceptClient(channel, tls, handlerFactory);
+                    }
+                })
+                .bind(address.host(), address.port())
+                .awaitUninterruptibly();
+        if (!binding.isSuccess()) {
+            throw new IOException("Cannot listen on " + address + ": " + binding.cause(), binding.cause());
+        }
+        return ((InetSocketAddress) binding.channel().localAddress()).getPort();
+    }
+
+    /** Closes the connections that were accepted before this call. */
+    public void closeClients() {
+        clients.close();
+    }
+
+    @Override
+    public void close() {
+        group.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
+        resolver.shutdownNow();
+    }
+
+    static CompletableFuture<Void> toFuture(ChannelFuture operation) {
+        CompletableFuture<Void> result = new CompletableFuture<>();
+        operation.addListener(unused -> {
+            if (operation.isSuccess()) {
+                result.complete(null);
+            } else {
+                result.completeExceptionally(operation.cause());
+            }
+        });
+        return result;
+    }
+
+    private void acceptClient(
+            Channel channel,
+            @Nullable TlsContext tls,
+            Function<AcceptedClient, CompletableFuture<RequestHandler>> handlerFactory) {
+        if (clients.size() >= limits.maxConnectionCount()) {
+            LOG.warn("Refusing {}: maxConnectionCount is {}", channel.remoteAddress(), limits.maxConnectionCount());
+            channel.close();
+            return;
+        }
+        clients.add(channel);
+        FrameDecoder decoder = new FrameDecoder(requestBudget, Limits.MAX_UNAUTHENTICATED_REQUEST_BYTES);
+        decoder.setPaused(channel, true);
+        ClientConnection connection = new ClientConnection(channel, decoder, limits);
+        configureChannel(channel, tls, (InetSocketAddress) channel.remoteAddress(), decoder, connection);
+        handlerFactory
+                .apply(new Client(channel))
+                .whenCompleteAsync(
+                        (handler, failure) -> {
+                            if (failure == null) {
+                                connection.setHandler(handler);
+                            } else {
+                                connection.closeConnection(failure);
+                            }
+                        },
+                        channel.eventLoop());
+    }
+
+    private void configureChannel(
+            Channel channel,
+            @Nullable TlsContext tls,
+            InetSocketAddress peer,
+            FrameDecoder decoder,
+            ChannelHandler handler) {
+        channel.config().setAllocator(allocator).setRecvByteBufAllocator(READ_SIZES);
+        channel.config().setConnectTimeoutMillis(CONNECT_TIMEOUT_MS);
+        channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+        if (tls != null) {
+            channel.pipeline().addLast(tls.createHandler(peer));
+        }
+        channel.pipeline().addLast(decoder, handler);
+    }
+
+    private final class Client implements AcceptedClient {
+        private final Channel channel;
+
+        Client(Channel channel) {
+            this.channel = channel;
+        }
+
+        @Override
+        public CompletableFuture<BrokerChannel> connectBroker(
+                HostPort address, @Nullable TlsContext tls, Runnable onRequestLost) {
+            return CompletableFuture.supplyAsync(() -> new InetSocketAddress(address.host(), address.port()), resolver)
+                    .thenComposeAsync(resolved -> openChannel(resolved, tls, onRequestLost), channel.eventLoop());
+        }
+
+        @Override
+        public ScheduledExecutorService getExecutor() {
+            return channel.eventLoop();
+        }
+
+        private CompletableFuture<BrokerChannel> openChannel(
+                InetSocketAddress address, @Nullable TlsContext tls, Runnable onRequestLost) {
+            Channel broker = Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
+            BrokerConnection connection = new BrokerConnection(broker, onRequestLost);
+            configureChannel(
+                    broker, tls, address, new FrameDecoder(responseBudget, Limits.MAX_RESPONSE_BYTES), connection);
+            return toFuture(channel.eventLoop().register(broker))
+                    .thenCompose(unused -> {
+                        channel.closeFuture().addListener(closed -> connection.close());
+                        // The delay lets the failed requests log their cause first.
+                        broker.closeFuture()
+                                .addListener(closed ->
+                                        channel.eventLoop().schedule(() -> channel.close(), 1, TimeUnit.MILLISECONDS));
+                        return toFuture(broker.connect(address));
+                    })
+                    .thenApply(unused -> connection);
+        }
+    }
+}

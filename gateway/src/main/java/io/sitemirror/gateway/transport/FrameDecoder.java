@@ -1,0 +1,142 @@
+package io.sitemirror.gateway.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Splits the input into {@link Frame}s. A frame that arrives in one read is not copied. Reading stops while the consumer
+ * of the frames has paused it, or while the budget has no memory for the next one.
+ */
+final class FrameDecoder extends ChannelInboundHandlerAdapter {
+    /** Smaller frames never wait for memory, so that large transfers delay no heartbeat or commit. */
+    static final int MIN_BUDGETED_BYTES = 64 << 10;
+
+    private static final long BUDGET_RETRY_MS = 5;
+
+    private final ArrayDeque<ByteBuf> inputs = new ArrayDeque<>(2);
+    private final MemoryBudget budget;
+    private int maxFrameBytes;
+    private int lengthByteCount;
+    private int frameLength;
+    private @Nullable Frame partialFrame;
+    private long completedFrameCount;
+    private boolean paused;
+    private boolean awaitingBudget;
+
+    FrameDecoder(MemoryBudget budget, int maxFrameBytes) {
+        this.budget = budget;
+        this.maxFrameBytes = maxFrameBytes;
+    }
+
+    void setMaxFrameBytes(int maxFrameBytes) {
+        this.maxFrameBytes = maxFrameBytes;
+    }
+
+    /** Returns the index of the frame whose rest the peer has yet to send, or -1. */
+    long getAwaitedFrameIndex() {
+        return lengthByteCount > 0 && !paused && !awaitingBudget ? completedFrameCount : -1;
+    }
+
+    /** Frames that have already been read from the socket are still delivered. */
+    void setPaused(Channel channel, boolean paused) {
+        if (this.paused != paused) {
+            this.paused = paused;
+            updateAutoRead(channel);
+        }
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        inputs.add((ByteBuf) message);
+        decodeInputs(context);
+    }
+
+    @Override
+    public void handlerRemoved(ChannelHandlerContext context) {
+        inputs.forEach(ByteBuf::release);
+        inputs.clear();
+        if (partialFrame != null) {
+            partialFrame.release();
+            partialFrame = null;
+        }
+    }
+
+    private void decodeInputs(ChannelHandlerContext context) {
+        while (!awaitingBudget && !inputs.isEmpty() && context.channel().isOpen()) {
+            ByteBuf input = inputs.element();
+            if (!input.isReadable()) {
+                inputs.remove().release();
+            } else if (lengthByteCount < Integer.BYTES) {
+                readLength(context, input);
+            } else {
+                readContent(context, input);
+            }
+        }
+    }
+
+    private void readLength(ChannelHandlerContext context, ByteBuf input) {
+        while (lengthByteCount < Integer.BYTES && input.isReadable()) {
+            frameLength = frameLength << Byte.SIZE | input.readUnsignedByte();
+            lengthByteCount++;
+        }
+        if (lengthByteCount == Integer.BYTES && (frameLength <= 0 || frameLength > maxFrameBytes)) {
+            context.fireExceptionCaught(new IOException(
+                    "The frame length %d is not between 1 and %d; the peer may use another security.protocol"
+                            .formatted(frameLength, maxFrameBytes)));
+            context.close();
+        }
+    }
+
+    private void readContent(ChannelHandlerContext context, ByteBuf input) {
+        Frame frame = partialFrame;
+        if (frame == null) {
+            boolean budgeted = frameLength >= MIN_BUDGETED_BYTES;
+            if (!budgeted && input.readableBytes() >= frameLength) {
+                deliverFrame(context, new Frame(input.readRetainedSlice(frameLength), null));
+                return;
+            }
+            if (budgeted && !budget.tryReserve(frameLength)) {
+                awaitBudget(context);
+                return;
+            }
+            frame = new Frame(context.alloc().ioBuffer(frameLength, frameLength), budgeted ? budget : null);
+            partialFrame = frame;
+        }
+        ByteBuf content = frame.getContent();
+        content.writeBytes(input, Math.min(input.readableBytes(), content.writableBytes()));
+        if (!content.isWritable()) {
+            deliverFrame(context, frame);
+        }
+    }
+
+    private void deliverFrame(ChannelHandlerContext context, Frame frame) {
+        partialFrame = null;
+        lengthByteCount = 0;
+        completedFrameCount++;
+        context.fireChannelRead(frame);
+    }
+
+    private void awaitBudget(ChannelHandlerContext context) {
+        awaitingBudget = true;
+        updateAutoRead(context.channel());
+        context.executor()
+                .schedule(
+                        () -> {
+                            awaitingBudget = false;
+                            decodeInputs(context);
+                            updateAutoRead(context.channel());
+                        },
+                        BUDGET_RETRY_MS,
+                        TimeUnit.MILLISECONDS);
+    }
+
+    private void updateAutoRead(Channel channel) {
+        channel.config().setAutoRead(!paused && !awaitingBudget);
+    }
+}
