@@ -118,6 +118,7 @@ final class Worker {
                 new PositionsClient(transport, site, List.of(addresses.advertised()))::findUnmatchedTopics,
                 problems));
         OffsetSyncs offsetSyncs = register(OffsetSyncs.start(config, clients, internalTopics, catalog, problems));
+        offsetSyncs.followLeadership(site, membership);
         SharedServices shared = new SharedServices(
                 config,
                 clients,
@@ -179,6 +180,7 @@ final class Worker {
                 dataTransport,
                 catalog,
                 sink.getCopyStates(),
+                offsetSyncs.getOriginHistories(),
                 problems,
                 checkpoints::arePositionsBehind));
         return new MirrorServices(source, sink, checkpoints);

@@ -1,6 +1,9 @@
 package io.sitemirror.worker.feed;
 
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.history.HistoryEntry;
+import io.sitemirror.worker.history.OriginHistory;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Receives the stream of one partition, in order. */
@@ -15,6 +18,19 @@ public interface FeedListener {
 
     /** The origin could not validate {@link #getLastRecord}. The stream continues at its position. */
     default void onOtherLastRecord(OtherLastRecord record) {}
+
+    /** Returns what the target knows about the partition's histories, or null if {@link #onHistory} is not needed. */
+    default @Nullable OriginHistory getHistory() {
+        return null;
+    }
+
+    /**
+     * The origin's log is the chain that ends with {@code headId}. This precedes the first block of each connection, unless
+     * the origin cannot read its histories. A new leader epoch can have records before its event.
+     *
+     * @param entries includes the entries that {@link #getHistory} lacked
+     */
+    default void onHistory(List<HistoryEntry> entries, long headId) {}
 
     /** The origin's last stable offset was {@code endOffset} at {@code measuredNanos}. It is sent during a backlog. */
     default void onEndOffset(long endOffset, long measuredNanos) {}

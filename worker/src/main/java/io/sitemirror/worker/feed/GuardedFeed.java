@@ -3,8 +3,11 @@ package io.sitemirror.worker.feed;
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.config.StartPosition;
+import io.sitemirror.worker.history.HistoryEntry;
+import io.sitemirror.worker.history.OriginHistory;
 import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.runtime.FaultBoundary;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +44,18 @@ public record GuardedFeed(OriginFeed feed, FaultBoundary boundary) implements Or
             AtomicReference<@Nullable RecordFingerprint> lastRecord = new AtomicReference<>();
             deliverEvent(() -> lastRecord.set(listener.getLastRecord()));
             return lastRecord.get();
+        }
+
+        @Override
+        public @Nullable OriginHistory getHistory() {
+            AtomicReference<@Nullable OriginHistory> history = new AtomicReference<>();
+            deliverEvent(() -> history.set(listener.getHistory()));
+            return history.get();
+        }
+
+        @Override
+        public void onHistory(List<HistoryEntry> entries, long headId) {
+            deliverEvent(() -> listener.onHistory(entries, headId));
         }
 
         @Override

@@ -5,6 +5,8 @@ import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.config.StartPosition;
 import io.sitemirror.worker.coordination.SiteAssignment;
 import io.sitemirror.worker.coordination.WorkerInfo;
+import io.sitemirror.worker.history.HistoryCodec;
+import io.sitemirror.worker.history.OriginHistory;
 import io.sitemirror.worker.kafka.TopicIds;
 import io.sitemirror.worker.proto.FeedEvent;
 import io.sitemirror.worker.proto.FeedPosition;
@@ -170,6 +172,10 @@ sealed class InboundStream implements FeedSubscription permits InboundCopyStream
                 subscribe.setLastRecord(lastRecord.toProto());
             }
         }
+        OriginHistory history = listener.getHistory();
+        if (history != null) {
+            subscribe.setHistory(HistoryCodec.encodeHistory(history));
+        }
         return subscribe.build();
     }
 
@@ -207,7 +213,11 @@ sealed class InboundStream implements FeedSubscription permits InboundCopyStream
 
     void handleEvent(FeedEvent event) throws ProtocolException {
         OriginPosition previous = position;
-        if (previous == null && event.hasStarted()) {
+        if (event.hasHistory()) {
+            listener.onHistory(
+                    HistoryCodec.decodePeerEntries(event.getHistory()),
+                    event.getHistory().getHeadId());
+        } else if (previous == null && event.hasStarted()) {
             listener.onStart(moveToPosition(event.getStarted()));
         } else if (previous != null
                 && event.hasRecordsLost()

@@ -2,6 +2,7 @@ package io.sitemirror.worker.history;
 
 import io.sitemirror.worker.kafka.TopicIds;
 import io.sitemirror.worker.proto.HistoryEntries;
+import java.net.ProtocolException;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.Uuid;
@@ -60,5 +61,18 @@ public final class HistoryCodec {
             previousId = encoded.getId();
         }
         return entries;
+    }
+
+    /** Decodes the entries of one history that another site has sent. */
+    public static List<HistoryEntry> decodePeerEntries(HistoryEntries message) throws ProtocolException {
+        if (message.getEntriesCount() > 2 * OriginHistory.MAX_ENTRY_COUNT) {
+            throw new ProtocolException("A history has %d entries, expected at most %d"
+                    .formatted(message.getEntriesCount(), 2 * OriginHistory.MAX_ENTRY_COUNT));
+        }
+        try {
+            return decodeEntries(message);
+        } catch (IllegalArgumentException e) {
+            throw new ProtocolException(e.getMessage());
+        }
     }
 }

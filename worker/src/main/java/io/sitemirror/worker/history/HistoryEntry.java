@@ -19,8 +19,16 @@ public record HistoryEntry(
     /** The history ID of a record that has none, for example because an earlier release copied it. */
     public static final long NO_ID = 0;
 
+    /** Incarnations saturate here, so that no peer's value can cause an overflow. */
+    private static final int MAX_INCARNATION = 1 << 30;
+
     public HistoryEntry {
-        if (id == NO_ID || id == predecessorId || leaderEpoch < 0 || startOffset < 0 || incarnation < 0) {
+        if (id == NO_ID
+                || id == predecessorId
+                || leaderEpoch < 0
+                || startOffset < 0
+                || incarnation < 0
+                || incarnation > MAX_INCARNATION) {
             throw new IllegalArgumentException(
                     "Invalid history entry: id=%d, predecessorId=%d, leaderEpoch=%d, startOffset=%d, incarnation=%d"
                             .formatted(id, predecessorId, leaderEpoch, startOffset, incarnation));
@@ -31,6 +39,12 @@ public record HistoryEntry(
     public HistoryEntry raiseIncarnation(int minIncarnation) {
         return minIncarnation <= incarnation
                 ? this
-                : new HistoryEntry(id, topicId, leaderEpoch, startOffset, predecessorId, minIncarnation);
+                : new HistoryEntry(
+                        id,
+                        topicId,
+                        leaderEpoch,
+                        startOffset,
+                        predecessorId,
+                        Math.min(minIncarnation, MAX_INCARNATION));
     }
 }

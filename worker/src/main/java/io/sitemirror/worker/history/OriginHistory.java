@@ -2,6 +2,7 @@ package io.sitemirror.worker.history;
 
 import static io.sitemirror.worker.history.HistoryEntry.NO_ID;
 
+import io.sitemirror.client.OriginPosition;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -115,12 +116,62 @@ public record OriginHistory(List<HistoryEntry> chain, List<HistoryEntry> lostEnt
         return result;
     }
 
+    /** Adds the ID that {@code position} has in the chain that ends with {@code headId}, or {@link HistoryEntry#NO_ID}. */
+    public HistoryPosition identifyPosition(long headId, OriginPosition position) {
+        HistoryEntry entry = findRecordEntry(headId, position.leaderEpoch(), position.offset());
+        return HistoryPosition.of(
+                position, entry != null && entry.topicId().equals(position.topicId()) ? entry.id() : NO_ID);
+    }
+
+    /**
+     * Returns the position in the chain after its last record that {@code position} follows too, or null if the chain is
+     * empty or of another topic, or the ID of {@code position} is unknown.
+     */
+    public @Nullable OriginPosition findRetainedEnd(HistoryPosition position) {
+        HistoryEntry head = getHead();
+        if (head == null || !head.topicId().equals(position.topicId())) {
+            return null;
+        }
+        long offset = findCommonEnd(
+                position, new HistoryPosition(head.topicId(), head.leaderEpoch(), Long.MAX_VALUE, head.id()));
+        if (offset == UNKNOWN_OFFSET || offset == position.offset()) {
+            return offset == UNKNOWN_OFFSET ? null : position.toOriginPosition();
+        }
+        return findChainPosition(head.id(), head.topicId(), offset);
+    }
+
+    /** Returns the position of {@code offset} in the chain that ends with {@code headId}. */
+    public OriginPosition findChainPosition(long headId, Uuid topicId, long offset) {
+        int leaderEpoch = OriginPosition.UNKNOWN_EPOCH;
+        for (HistoryEntry entry : listChain(headId)) {
+            leaderEpoch = entry.startOffset() < offset ? entry.leaderEpoch() : leaderEpoch;
+        }
+        return new OriginPosition(topicId, leaderEpoch, offset);
+    }
+
     /** Returns this history with {@code entries} added, and with the chain that ends with {@code headId}. */
     public OriginHistory addEntries(Collection<HistoryEntry> entries, long headId) {
         List<HistoryEntry> all = listEntries();
         all.addAll(entries);
         OriginHistory result = of(all, headId);
         return result.equals(this) ? this : result;
+    }
+
+    /** Returns this history of an origin with a peer's entries. Those that its chain lacks are lost. */
+    public OriginHistory addEntriesAtOrigin(Collection<HistoryEntry> entries) {
+        return addEntries(entries, getHeadId()).raiseIncarnations();
+    }
+
+    /** Returns this history of a copy with a peer's entries. The head advances to the latest one that continues it. */
+    public OriginHistory addEntriesAtCopy(Collection<HistoryEntry> entries) {
+        OriginHistory merged = addEntries(entries, getHeadId());
+        long headId = entries.stream()
+                .filter(entry -> chain.isEmpty() || findChildIndex(merged.listChain(entry.id()), getHeadId()) >= 0)
+                .filter(entry -> findEntry(entry.id()) == null)
+                .max(ENTRY_ORDER)
+                .map(HistoryEntry::id)
+                .orElse(getHeadId());
+        return merged.addEntries(List.of(), headId);
     }
 
     /**

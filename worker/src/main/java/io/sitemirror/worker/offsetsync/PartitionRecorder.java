@@ -2,6 +2,7 @@ package io.sitemirror.worker.offsetsync;
 
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.feed.RecordFingerprint;
+import io.sitemirror.worker.history.HistoryEntry;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
 import java.util.List;
 import org.apache.kafka.common.Uuid;
@@ -37,6 +38,14 @@ public interface PartitionRecorder {
 
     /** Returns all that has been recorded, also by earlier owners. */
     MappedRecords getMap();
+
+    /** Returns the ID whose chain has the records of the current segment, or {@link HistoryEntry#NO_ID}. */
+    default long getHistoryId() {
+        return HistoryEntry.NO_ID;
+    }
+
+    /** Records that the chain of {@code historyId} has all records of the current segment. */
+    default void recordHistoryId(long historyId) {}
 
     /**
      * Returns the position after the last mapped record whose origin leader epoch is at most {@code maxLeaderEpoch}, or

@@ -1,11 +1,13 @@
 package io.sitemirror.worker.offsetsync;
 
 import io.sitemirror.client.OriginHeader;
+import io.sitemirror.worker.history.OriginHistory;
 import io.sitemirror.worker.kafka.fetch.ProducerState;
 import io.sitemirror.worker.runtime.Cancellable;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.apache.kafka.common.TopicIdPartition;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /** Stores the offset syncs of the copies that a sink writes. All calls and callbacks are on one scheduler. */
@@ -15,6 +17,14 @@ public interface SyncRecorder {
 
     /** Passes a recently stored tail of a copy, or null, to {@code onResult}, which may run inside this call. */
     void findStoredTail(TopicIdPartition partition, Consumer<@Nullable StoredTail> onResult);
+
+    /** Returns what this site has stored about the histories of the origin of {@code copy}. It is empty until it is loaded. */
+    default OriginHistory getHistory(TopicPartition copy) {
+        return OriginHistory.EMPTY;
+    }
+
+    /** Adds the entries of {@code history} to the stored ones, and makes its head the current one. */
+    default void storeHistory(TopicPartition copy, OriginHistory history) {}
 
     /**
      * Takes over the syncs of a copy after a fence: loads the stored state, discards what the log has lost, and replays

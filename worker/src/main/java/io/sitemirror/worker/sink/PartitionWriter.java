@@ -136,6 +136,7 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
                 new OriginPartition(topic.origin().site(), topic.origin().name(), index),
                 problems,
                 new MissedTombstoneDetector(context.scheduler(), problems, this::getSettings),
+                new CopyHistories(context.syncs(), partition.topicPartition()),
                 progressNanos,
                 this::continueIfIdle);
         upstreams = new UpstreamSelector(
@@ -557,11 +558,14 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
     private void continueCopying() {
         OpenCopy current = getOpenCopy();
         AdoptedPrefix prefix = findPrefixToProbe();
-        Divergence divergence = findDivergenceToResolve();
         if (current.log().needsVerification()) {
             state = State.BUSY;
             current.log().verifyLog();
-        } else if (queue.advanceToRecords(current.recorder(), upstreams::mayPassGap)) {
+            return;
+        }
+        boolean hasRecords = queue.advanceToRecords(current.recorder(), upstreams::mayPassGap);
+        Divergence divergence = findDivergenceToResolve();
+        if (hasRecords) {
             if (current.recorder().isGapUnstored()) {
                 // The maintenance continues an idle partition.
                 state = State.IDLE;

@@ -12,6 +12,8 @@ import io.sitemirror.worker.feed.OtherLastRecord;
 import io.sitemirror.worker.feed.PackedRecords;
 import io.sitemirror.worker.feed.RecordBlock;
 import io.sitemirror.worker.feed.RecordFingerprint;
+import io.sitemirror.worker.history.HistoryEntry;
+import io.sitemirror.worker.history.OriginHistory;
 import io.sitemirror.worker.offsetsync.PartitionRecorder;
 import io.sitemirror.worker.sink.divergence.Divergence;
 import io.sitemirror.worker.sink.divergence.DivergenceResolver;
@@ -40,6 +42,8 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
             boolean recordsLost,
             @Nullable RecordFingerprint lastRecord) implements Entry {}
 
+    private record HistoryHead(CopyHistories.Event event) implements Entry {}
+
     /**
      * A point at which the origin may lack records that a peer holds.
      *
@@ -58,6 +62,7 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
     private final OriginPartition origin;
     private final PartitionProblems problems;
     private final MissedTombstoneDetector tombstones;
+    private final CopyHistories histories;
     private final Runnable onEntry;
     private final long takeoverNanos;
     private final CaughtUpClock clock;
@@ -91,8 +96,10 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
             OriginPartition origin,
             PartitionProblems problems,
             MissedTombstoneDetector tombstones,
+            CopyHistories histories,
             long nowNanos,
             Runnable onEntry) {
+        this.histories = histories;
         this.tombstones = tombstones;
         this.origin = origin;
         this.problems = problems;
@@ -108,14 +115,24 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
             if (entry instanceof Discontinuity discontinuity) {
                 return discontinuity.lastRecord();
             }
-            RecordBlock block = ((Records) entry).block();
-            if (!block.records().isEmpty()) {
+            if (entry instanceof Records records && !records.block().records().isEmpty()) {
+                RecordBlock block = records.block();
                 return RecordFingerprint.of(
                         block.nextPosition().topicId(),
                         block.records().get(block.records().size() - 1));
             }
         }
         return lastCopiedRecord;
+    }
+
+    @Override
+    public OriginHistory getHistory() {
+        return histories.startSubscription();
+    }
+
+    @Override
+    public void onHistory(List<HistoryEntry> historyEntries, long headId) {
+        addEntry(new HistoryHead(histories.addEntries(historyEntries, headId)));
     }
 
     @Override
@@ -134,6 +151,7 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
             positionTimestampMs = block.records().get(0).timestamp();
         }
         size += block.size();
+        histories.onBlockReceived();
         if (servedByPeer) {
             originEnd.raiseKnownOffset(block.endOffset());
         } else {
@@ -336,11 +354,19 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
                 return false;
             }
             if (entry instanceof Records records) {
+                histories.prepareBlock(servedByPeer, position, recorder);
                 if (headRecordIndex < records.block().records().size()) {
                     return true;
                 }
                 position = records.block().nextPosition();
                 recorder.recordProgress(position);
+            } else if (entry instanceof HistoryHead head) {
+                Divergence divergence = histories.applyEvent(head.event(), position, recorder);
+                if (divergence != null) {
+                    clear();
+                    unresolvedDivergence = divergence;
+                    return false;
+                }
             } else if (entry instanceof Discontinuity discontinuity) {
                 OriginPosition start = discontinuity.position();
                 if (position != null && !position.topicId().equals(start.topicId())) {
@@ -362,6 +388,7 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
                     recorder.recordLoss(position);
                 } else {
                     recorder.recordStart(position);
+                    histories.startSegment(servedByPeer, position, recorder);
                 }
             }
             removeHead();
@@ -484,7 +511,10 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
                     && position.topicId().equals(start.topicId());
             return isDivergence ? null : new Gap(position, start, null, null);
         }
-        RecordBlock block = ((Records) head).block();
+        if (!(head instanceof Records records)) {
+            return null;
+        }
+        RecordBlock block = records.block();
         boolean hasRecord = headRecordIndex < block.records().size();
         int leaderEpoch = hasRecord
                 ? block.records().getLeaderEpoch(headRecordIndex)

@@ -78,8 +78,7 @@ final class CopyScan {
 
     /** Continues with a later map of the same writer, and returns false if that no longer has the segment. */
     boolean updateMap(OffsetMap newMap) {
-        boolean valid = newMap.getVersion().hasSameOwner(map.getVersion())
-                && newMap.segments().contains(segment);
+        boolean valid = newMap.getVersion().hasSameOwner(map.getVersion()) && newMap.indexOfSegment(segment) >= 0;
         map = valid ? newMap : map;
         return valid;
     }
@@ -150,7 +149,7 @@ final class CopyScan {
     }
 
     private int getSegmentIndex() {
-        return map.segments().lastIndexOf(segment);
+        return map.indexOfSegment(segment);
     }
 
     /** Passes each copied record to {@code handler}, until that returns false. */

@@ -22,6 +22,7 @@ import io.sitemirror.worker.runtime.PartitionFaultException;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
+import java.net.ProtocolException;
 import java.time.Duration;
 import java.util.function.Consumer;
 import org.apache.kafka.common.IsolationLevel;
@@ -77,6 +78,7 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
     private final DeliveredOffset deliveredOffset;
     private final WriteMeter writeMeter;
     private final @Nullable CopyRequest copyRequest;
+    private final HistorySender history;
     private State state = State.NOT_EXPORTED;
     private @Nullable CopyReader copyReader;
     private Uuid copyTopicId = Uuid.ZERO_UUID;
@@ -101,7 +103,8 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
             FeedRequest.Subscribe subscribe,
             FetchAdmission admission,
             LiveStreamDeferral deferral,
-            FrameSender sender) {
+            FrameSender sender)
+            throws ProtocolException {
         this.context = context;
         this.admission = admission;
         this.deferral = deferral;
@@ -123,6 +126,10 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
         buffer = new StreamBuffer(id, new LogPosition(start.getLeaderEpoch(), start.getOffset()), this::onInvalidBatch);
         deliveredOffset = new DeliveredOffset(start.getOffset());
         writeMeter = new WriteMeter(context.reader(), partition, admission.getThrottle());
+        history = new HistorySender(context, partition, subscribe, event -> {
+            buffer.addEvent(event, buffer.getEndPosition());
+            sender.addReadyStream(this);
+        });
         health = new StreamHealth(context.problems(), partition.topicPartition() + " to " + targetSite);
     }
 
@@ -186,11 +193,15 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
             stopReading();
         } else if (state == State.NOT_EXPORTED) {
             state = State.OPENING;
-            if (unresolvedTimestampMs == null) {
-                openCursor();
-            } else {
-                resolveStart(unresolvedTimestampMs);
-            }
+            history.startSending(this::startReading);
+        }
+    }
+
+    private void startReading() {
+        if (unresolvedTimestampMs == null) {
+            openCursor();
+        } else {
+            resolveStart(unresolvedTimestampMs);
         }
     }
 
@@ -296,6 +307,7 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
     public void onChunk(LogChunk chunk) {
         unvalidatedRecord = null;
         health.clearError();
+        history.requireEpoch(chunk.nextPosition().leaderEpoch());
         health.onChunk(chunk, context.scheduler());
         activityNanos = context.scheduler().getNanoTime();
         long offsetCount =
@@ -441,12 +453,13 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
                         ? error
                         : PartitionFaultException.logAndWrap(context.scheduler(), partition.topicPartition(), failure));
         state = State.OPENING;
-        pendingOpen = context.scheduler().schedule(INVALID_BATCH_BACKOFF, this::openCursor);
+        pendingOpen = context.scheduler().schedule(INVALID_BATCH_BACKOFF, () -> history.startSending(this::openCursor));
     }
 
     private void stopReading() {
         state = State.NOT_EXPORTED;
         pendingOpen.cancel();
+        history.stopSending();
         writeMeter.reset();
         if (cursor != null) {
             cursor.cancel();

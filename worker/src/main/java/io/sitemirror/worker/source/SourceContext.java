@@ -2,6 +2,7 @@ package io.sitemirror.worker.source;
 
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.kafka.fetch.LogReader;
+import io.sitemirror.worker.offsetsync.OriginHistories;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.runtime.Scheduler;
 import io.sitemirror.worker.status.ProblemRegistry;
@@ -24,5 +25,6 @@ public record SourceContext(
         CopyStates copies,
         ObservableValue<MirrorConfig> config,
         ObservableValue<TopicCatalog> catalog,
+        OriginHistories histories,
         ProblemRegistry problems,
         BooleanSupplier positionsBehind) {}

@@ -5,6 +5,7 @@ import io.sitemirror.worker.kafka.KafkaClients;
 import io.sitemirror.worker.kafka.KafkaEventLoop;
 import io.sitemirror.worker.kafka.fetch.BrokerLogReader;
 import io.sitemirror.worker.link.Transport;
+import io.sitemirror.worker.offsetsync.OriginHistories;
 import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.runtime.DaemonThreads;
 import io.sitemirror.worker.runtime.ObservableValue;
@@ -52,6 +53,7 @@ public final class SourceService implements AutoCloseable {
             Transport transport,
             ObservableValue<TopicCatalog> catalog,
             CopyStates copies,
+            OriginHistories histories,
             ProblemRegistry problems,
             BooleanSupplier positionsBehind) {
         KafkaEventLoop eventLoop = clients.startEventLoop("source");
@@ -74,6 +76,7 @@ public final class SourceService implements AutoCloseable {
                 copies,
                 config,
                 catalog,
+                histories,
                 problems,
                 positionsBehind);
         SourceServer server = SourceServer.start(context, transport);

@@ -15,13 +15,13 @@ final class OtherSiteCopy {
     private final Set<OriginHeader> records = new HashSet<>();
 
     void copyEntries(SimulatedLog origin, int maxCount) {
-        OriginPosition restart = OriginHistory.findRestartPosition(origin, builder.getOriginEnd());
+        OriginPosition restart = OriginLogModel.findRestartPosition(origin, builder.getOriginEnd());
         if (restart != null) {
             builder.startSegment(restart);
         }
-        builder.advanceOriginEnd(OriginHistory.getLogStart(origin), true);
+        builder.advanceOriginEnd(OriginLogModel.getLogStart(origin), true);
         for (LogBatch batch : origin.getBatches(builder.getOriginEnd().offset(), maxCount)) {
-            OriginHeader entry = OriginHistory.getCoordinates(origin, batch);
+            OriginHeader entry = OriginLogModel.getCoordinates(origin, batch);
             if (!batch.readRecords().isEmpty()) {
                 records.add(entry);
                 builder.addRecord(builder.getCopyEndOffset(), entry.leaderEpoch(), entry.offset());

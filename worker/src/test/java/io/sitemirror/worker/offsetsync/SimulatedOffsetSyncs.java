@@ -6,6 +6,7 @@ import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.offsetsync.log.EpochMonitor;
 import io.sitemirror.worker.offsetsync.search.HeaderCache;
 import io.sitemirror.worker.offsetsync.store.BatchingSyncRecorder;
+import io.sitemirror.worker.offsetsync.store.HistoryAssigner;
 import io.sitemirror.worker.offsetsync.store.SyncStore;
 import io.sitemirror.worker.offsetsync.store.SyncTopic;
 import io.sitemirror.worker.offsetsync.translation.SiteTranslator;
@@ -32,6 +33,7 @@ public class SimulatedOffsetSyncs implements SyncTopic, LeaderEpochs {
     public final OffsetTranslator translator;
     public final SyncRecorder recorder;
     public final EpochMonitor epochMonitor;
+    public final HistoryAssigner histories;
     final SimulatedProcess process;
     final ProblemRegistry problems;
     final SyncStore store;
@@ -54,8 +56,17 @@ public class SimulatedOffsetSyncs implements SyncTopic, LeaderEpochs {
         this.problems = problems;
         store = new SyncStore(process, reader, this, catalog, problems);
         epochMonitor = new EpochMonitor(process, reader, this);
+        histories = new HistoryAssigner(process, reader, this, store.getHistories(), catalog);
         translator = new SiteTranslator(
-                process, reader, this, epochMonitor, store, catalog, new HeaderCache.Budget(64, 8), problems);
+                process,
+                reader,
+                this,
+                epochMonitor,
+                store,
+                histories,
+                catalog,
+                new HeaderCache.Budget(64, 8),
+                problems);
         recorder = new BatchingSyncRecorder(process, reader, store, problems);
     }
 

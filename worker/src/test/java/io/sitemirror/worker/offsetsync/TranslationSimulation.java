@@ -28,7 +28,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 
 /**
- * Copies an origin under random faults, and compares translations with {@link OriginHistory}. A query is repeated only
+ * Copies an origin under random faults, and compares translations with {@link OriginLogModel}. A query is repeated only
  * when the change listener is called, so a missing notification fails like a wrong result.
  */
 final class TranslationSimulation {
@@ -38,7 +38,7 @@ final class TranslationSimulation {
 
     final SimulatedSyncSite site;
     private final Random random;
-    private final OriginHistory history = new OriginHistory();
+    private final OriginLogModel history = new OriginLogModel();
     private final double gapProbability;
     private final OtherSiteCopy otherCopy = new OtherSiteCopy();
     private final Random otherCopyRandom;
@@ -220,16 +220,16 @@ final class TranslationSimulation {
         }
         SimulatedLog origin = getLog(ORIGIN);
         OriginPosition position = recorder.getResumePosition();
-        OriginPosition restart = OriginHistory.findRestartPosition(origin, position);
+        OriginPosition restart = OriginLogModel.findRestartPosition(origin, position);
         if (restart != null) {
             recorder.recordStart(restart);
             if (position != null && position.topicId().equals(restart.topicId())) {
                 divergences.add(new OriginGap(position, restart));
             }
         }
-        recorder.recordLoss(OriginHistory.getLogStart(origin));
+        recorder.recordLoss(OriginLogModel.getLogStart(origin));
         for (LogBatch batch : origin.getBatches(recorder.getResumePosition().offset(), maxCount)) {
-            OriginHeader entry = OriginHistory.getCoordinates(origin, batch);
+            OriginHeader entry = OriginLogModel.getCoordinates(origin, batch);
             if (!batch.readRecords().isEmpty()) {
                 if (!awaitStoredGap()) {
                     return;
@@ -360,7 +360,7 @@ final class TranslationSimulation {
                         Stream.of(commit.position()), commit.gaps().stream().map(OriginGap::start))
                 .anyMatch(end -> end.topicId().equals(record.topicId())
                         && end.leaderEpoch() > record.leaderEpoch()
-                        && OriginHistory.findRestartPosition(getLog(ORIGIN), end) != null);
+                        && OriginLogModel.findRestartPosition(getLog(ORIGIN), end) != null);
     }
 
     /** Checks that the resume positions caused neither a duplicate nor a gap. */
@@ -402,7 +402,7 @@ final class TranslationSimulation {
         for (LogBatch batch : getLog(partition).getBatches(0, Integer.MAX_VALUE)) {
             for (LogRecord record : batch.readRecords()) {
                 OriginHeader entry = OriginHeader.find(record.headers())
-                        .orElseGet(() -> OriginHistory.getCoordinates(getLog(ORIGIN), batch));
+                        .orElseGet(() -> OriginLogModel.getCoordinates(getLog(ORIGIN), batch));
                 numbers.put(record.offset(), history.getNumber(entry));
             }
         }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.client.OriginPosition;
-import io.sitemirror.testing.KnownBug;
 import io.sitemirror.worker.kafka.TopicIds;
 import io.sitemirror.worker.offsetsync.LocalPosition.Kind;
 import io.sitemirror.worker.proto.CopyEnd;
@@ -131,18 +130,6 @@ class UnreportedLostTailTest extends SyncScenario {
     }
 
     @Test
-    void progressValidatesTheCopyEndIfTheOriginGivesNoVerdicts() {
-        AtomicReference<LocalPosition> translation = watchTranslation(120, null, 3);
-        applyVerdict(end -> end.setUnsupported(true));
-        assertThat(translation).hasValue(new LocalPosition(3, Kind.UNVALIDATED));
-
-        copyRecords(110, 112);
-        site.advanceSeconds(1);
-
-        assertThat(translation).hasValue(new LocalPosition(13, Kind.CLAMPED));
-    }
-
-    @Test
     void lostRecordsInFlightDoNotValidateTheCopyEndIfTheOriginGivesNoVerdicts() {
         AtomicReference<LocalPosition> translation = watchTranslation(120, null, 3);
         applyVerdict(end -> end.setUnsupported(true));
@@ -154,8 +141,7 @@ class UnreportedLostTailTest extends SyncScenario {
 
         long offset = watchTranslation(120, null, groupOffset).get().offset();
 
-        KnownBug.expectFailure(
-                "unseen-lost-tail", "but was: 29L", () -> assertThat(offset).isEqualTo(5));
+        assertThat(offset).isEqualTo(5);
     }
 
     @Test

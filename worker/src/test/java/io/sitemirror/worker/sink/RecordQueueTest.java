@@ -44,6 +44,7 @@ class RecordQueueTest {
                             true,
                             false,
                             StartPosition.EARLIEST)),
+            new CopyHistories(fixture.syncs.createRecorder(null), new TopicPartition(SinkFixture.COPY, 0)),
             0,
             () -> {});
     private final List<String> events = new ArrayList<>();

@@ -9,6 +9,7 @@ import io.sitemirror.worker.feed.OriginFeed;
 import io.sitemirror.worker.kafka.TransactionClient;
 import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
+import io.sitemirror.worker.offsetsync.SimulatedOffsetSyncs;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.runtime.Scheduler;
 import io.sitemirror.worker.source.CopyStates;
@@ -50,6 +51,9 @@ final class SinkFixture {
     UnaryOperator<SinkContext> contextDecorator = UnaryOperator.identity();
     Function<Scheduler, OriginFeed> feedFactory = origin::createFeed;
     UnaryOperator<LogReader> readerDecorator = UnaryOperator.identity();
+    /** If set, workers use the production offset syncs and histories, and add them to this list. */
+    List<SimulatedOffsetSyncs> productionSyncs;
+
     Duration workerClockOffset = Duration.ZERO;
 
     private final int shardCount;
@@ -93,7 +97,7 @@ final class SinkFixture {
                 feedFactory.apply(process),
                 new NoPeers(),
                 new CopyStates(process),
-                syncs.createRecorder(reader),
+                productionSyncs == null ? syncs.createRecorder(reader) : startOffsetSyncs(process, reader).recorder,
                 new IgnoredCopyRequirements(),
                 membership,
                 problems);
@@ -101,6 +105,13 @@ final class SinkFixture {
                 process,
                 membership,
                 new SinkTask(ManualMembership.SITE, contextDecorator.apply(context), config, catalog));
+    }
+
+    private SimulatedOffsetSyncs startOffsetSyncs(SimulatedProcess process, LogReader reader) {
+        SimulatedOffsetSyncs offsetSyncs = new SimulatedOffsetSyncs(cluster, process, reader, catalog, problems);
+        offsetSyncs.histories.start();
+        productionSyncs.add(offsetSyncs);
+        return offsetSyncs;
     }
 
     /** Starts a worker and assigns all shards to it without telling their previous owners. */

@@ -17,6 +17,9 @@ import io.sitemirror.worker.feed.RecordBlock;
 import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
+import io.sitemirror.worker.offsetsync.OriginHistories;
+import io.sitemirror.worker.offsetsync.SimulatedOffsetSyncs;
+import io.sitemirror.worker.offsetsync.store.HistoryAssigner;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.status.ProblemRegistry;
 import io.sitemirror.worker.status.UnsentStatus;
@@ -58,10 +61,12 @@ public final class DataLaneFixture implements AutoCloseable {
     final SimulatedCluster cluster;
     private final ObservableValue<Map<String, SiteAssignment>> assignments = new ObservableValue<>(Map.of());
     private final SourceServer[] servers = new SourceServer[2];
+    private final SimulatedOffsetSyncs[] offsetSyncs = new SimulatedOffsetSyncs[2];
     private final Random random;
     private final UnaryOperator<LogReader> readerDecorator;
     public final LinkFeed feed;
     boolean originPositionsBehind;
+    private boolean assignsHistoryIds;
 
     public DataLaneFixture(Random random, UnaryOperator<LogReader> readerDecorator) {
         this.random = random;
@@ -142,6 +147,32 @@ public final class DataLaneFixture implements AutoCloseable {
         stopWorker(1);
     }
 
+    /** Replaces the origin's workers with ones that assign history IDs. {@code whileStopped} runs in between. */
+    public void restartWithHistoryIds(Runnable whileStopped) {
+        assignsHistoryIds = true;
+        stopWorker(0);
+        stopWorker(1);
+        whileStopped.run();
+        startWorker(0);
+        startWorker(1);
+        assignShards(0);
+    }
+
+    public SimulatedOffsetSyncs getOffsetSyncs(int workerIndex) {
+        return offsetSyncs[workerIndex];
+    }
+
+    private OriginHistories startHistoryAssigner(int index) {
+        SimulatedProcess process = processes[index];
+        offsetSyncs[index] =
+                new SimulatedOffsetSyncs(cluster, process, cluster.createLogReader(process), catalog, problems);
+        HistoryAssigner assigner = offsetSyncs[index].histories;
+        assigner.start();
+        // Both workers poll, so that their updates compete.
+        assigner.setLeaderCheck(() -> true);
+        return assigner;
+    }
+
     private void startWorker(int index) {
         SimulatedProcess process = new SimulatedProcess(simulation, Duration.ofSeconds(random.nextInt(-1000, 1000)));
         processes[index] = process;
@@ -156,6 +187,7 @@ public final class DataLaneFixture implements AutoCloseable {
                         new CopyStates(process),
                         config,
                         catalog,
+                        assignsHistoryIds ? startHistoryAssigner(index) : OriginHistories.NONE,
                         problems,
                         () -> originPositionsBehind),
                 network.addWorker("north", workers[index].address(), process));

@@ -282,6 +282,14 @@ public final class SimulatedLog {
         truncationEpoch = getLeaderEpoch();
     }
 
+    /** Like {@link #truncate}, but continues with {@code leaderEpoch}, which may be lower than the current one. */
+    public void restoreSnapshot(long offset, int leaderEpoch) {
+        truncate(offset);
+        epochStarts.tailMap(leaderEpoch, true).clear();
+        epochStarts.put(leaderEpoch, endOffset);
+        truncationEpoch = leaderEpoch;
+    }
+
     /** Removes the records that {@code isObsolete} selects, as compaction does. Their batches remain, possibly empty. */
     public void compact(Predicate<LogRecord> isObsolete) {
         entries.replaceAll(entry ->

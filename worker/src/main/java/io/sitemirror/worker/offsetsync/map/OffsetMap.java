@@ -3,6 +3,9 @@ package io.sitemirror.worker.offsetsync.map;
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.feed.RecordFingerprint;
+import io.sitemirror.worker.history.HistoryEntry;
+import io.sitemirror.worker.history.HistoryPosition;
+import io.sitemirror.worker.history.OriginHistory;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.offsetsync.ConvertedCommit;
 import io.sitemirror.worker.offsetsync.MappedRecords;
@@ -10,6 +13,7 @@ import io.sitemirror.worker.offsetsync.OriginGap;
 import io.sitemirror.worker.offsetsync.StoredTail;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
@@ -58,7 +62,9 @@ public record OffsetMap(
      */
     public boolean continuesMap(OffsetMap previous) {
         OffsetRange last = previous.getLastRange();
-        return segments.equals(previous.segments)
+        return segments.size() == previous.segments.size()
+                && IntStream.range(0, segments.size())
+                        .allMatch(index -> segments.get(index).hasSameBounds(previous.segments.get(index)))
                 && (last == null
                         || getVersion().hasSameOwner(previous.getVersion())
                         || mapsRecord(last.getCopyEndOffset() - 1, last.getOriginEndOffset() - 1));
@@ -92,6 +98,15 @@ public record OffsetMap(
                 record.producerEpoch(),
                 record.nextSequence(),
                 new RecordFingerprint(coordinates, record.timestamp(), record.checksum()));
+    }
+
+    /** Returns the last index of {@code segment}, whose history ID may have changed, or -1. */
+    public int indexOfSegment(Segment segment) {
+        int index = segments.size() - 1;
+        while (index >= 0 && !segments.get(index).hasSameBounds(segment)) {
+            index--;
+        }
+        return index;
     }
 
     /** Returns the index of the segment that contains {@code copyOffset}, or -1 if it precedes all of them. */
@@ -167,11 +182,44 @@ public record OffsetMap(
         return end;
     }
 
+    /**
+     * Returns where the last segment's leader epochs up to {@code maxLeaderEpoch} end according to its chain, which
+     * outlasts the ranges. Returns null unless the segment continues in a later epoch.
+     */
+    public @Nullable OriginPosition findEpochEndInChain(OriginHistory history, int maxLeaderEpoch) {
+        int lastIndex = segments.size() - 1;
+        List<HistoryEntry> chain = lastIndex < 0
+                ? List.of()
+                : history.listChain(segments.get(lastIndex).historyId());
+        for (int index = 1; index < chain.size(); index++) {
+            HistoryEntry previous = chain.get(index - 1);
+            HistoryEntry next = chain.get(index);
+            if (previous.leaderEpoch() <= maxLeaderEpoch
+                    && maxLeaderEpoch < next.leaderEpoch()
+                    && next.leaderEpoch() <= progress.originEnd().leaderEpoch()) {
+                return new OriginPosition(previous.topicId(), previous.leaderEpoch(), next.startOffset());
+            }
+        }
+        return null;
+    }
+
+    /** Returns the copy offset at which the segment {@code index} ends. */
+    public long getSegmentEndOffset(int index) {
+        return index == segments.size() - 1
+                ? progress.copyEndOffset()
+                : segments.get(index + 1).copyOffset();
+    }
+
     public OriginPosition getSegmentEnd(int index) {
         LogPosition end = index == segments.size() - 1
                 ? progress.originEnd()
                 : segments.get(index + 1).previousEnd();
         return new OriginPosition(segments.get(index).start().topicId(), end.leaderEpoch(), end.offset());
+    }
+
+    /** Adds the history ID to {@code position}, which follows a record of the segment {@code index}. */
+    public HistoryPosition identifyPosition(OriginHistory history, int index, OriginPosition position) {
+        return history.identifyPosition(segments.get(index).historyId(), position);
     }
 
     /** Returns the gaps that a consumer at {@code copyOffset} has passed, in copy order. */
@@ -318,7 +366,8 @@ public record OffsetMap(
         // The start position outlives all records: with "start: latest" it could not be resolved again.
         OriginPosition start = segments.get(0).start();
         return createPrefix(
-                List.of(new Segment(0, start, LogPosition.ofOffset(0))),
+                List.of(new Segment(
+                        0, start, LogPosition.ofOffset(0), segments.get(0).historyId())),
                 0,
                 new LogPosition(start.leaderEpoch(), start.offset()),
                 List.of());

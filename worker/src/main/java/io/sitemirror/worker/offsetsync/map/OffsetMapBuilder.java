@@ -2,6 +2,7 @@ package io.sitemirror.worker.offsetsync.map;
 
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.history.HistoryEntry;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.offsetsync.OriginGap;
 import java.util.ArrayList;
@@ -73,6 +74,25 @@ public final class OffsetMapBuilder {
         originEndOffset = start.offset();
     }
 
+    /** Returns the history ID of the last segment, or {@link HistoryEntry#NO_ID}. */
+    public long getHistoryId() {
+        return segments.isEmpty()
+                ? HistoryEntry.NO_ID
+                : segments.get(segments.size() - 1).historyId();
+    }
+
+    /** Sets the history ID of the last segment, and returns whether that changed it. */
+    public boolean setHistoryId(long historyId) {
+        int lastIndex = segments.size() - 1;
+        if (lastIndex < 0 || segments.get(lastIndex).historyId() == historyId) {
+            return false;
+        }
+        List<Segment> updated = new ArrayList<>(segments);
+        updated.set(lastIndex, segments.get(lastIndex).withHistoryId(historyId));
+        segments = List.copyOf(updated);
+        return true;
+    }
+
     public void addRecord(long copyOffset, int originLeaderEpoch, long originOffset) {
         ranges.addRecord(copyOffset, originLeaderEpoch, originOffset);
         copyEndOffset = copyOffset + 1;
@@ -129,6 +149,7 @@ public final class OffsetMapBuilder {
                     && segment.copyOffset() <= copyOffset
                     && startsSegment(header, segment)) {
                 startSegment(segment.start());
+                setHistoryId(segment.historyId());
             }
         }
         for (RetentionLoss loss : storedMap.losses()) {
@@ -144,7 +165,7 @@ public final class OffsetMapBuilder {
 
     /** After a truncation of the copy, the offset of a stored segment can lie within another one. {@link OffsetMap#truncateTo} keeps the first segment at another offset. */
     private boolean startsSegment(OriginHeader header, Segment stored) {
-        return !segments.contains(stored)
+        return segments.stream().noneMatch(stored::hasSameBounds)
                 && !(originEndLeaderEpoch < 0 && stored.start().equals(getOriginEnd()))
                 && header.topicId().equals(stored.start().topicId())
                 && header.offset() >= stored.start().offset()
@@ -226,6 +247,9 @@ public final class OffsetMapBuilder {
                 .forEach(allRanges::add);
         RangeAccumulator.evictRanges(allRanges, OffsetMap.MAX_RANGE_COUNT);
         ranges = new RangeAccumulator(allRanges, ranges.getEmptyFromOffset(), OffsetMap.MAX_RANGE_COUNT);
+        if (getHistoryId() != HistoryEntry.NO_ID) {
+            merged.setHistoryId(getHistoryId());
+        }
         segments = merged.segments;
         segmentCount = merged.segmentCount;
         losses = merged.losses;

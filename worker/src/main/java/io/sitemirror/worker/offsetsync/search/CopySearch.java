@@ -52,6 +52,21 @@ public record CopySearch(
         return minIndex == 0 ? this : new CopySearch(map, log, headers, Map.of(position, minIndex));
     }
 
+    /** Returns a search in which {@code position} is in the segment {@code index} or a later one. */
+    public CopySearch withMinSegmentIndex(OriginPosition position, int index) {
+        return index == 0 ? this : new CopySearch(map, log, headers, Map.of(position, index));
+    }
+
+    /** Returns the segment of the last known record below {@code offset}, -1 if there is none, or null during a read. */
+    public @Nullable Integer findReadSegmentIndex(long offset) {
+        RangeSplit split = findSplit(new SplitQuery.AtCopyOffset(offset));
+        if (split == null) {
+            return null;
+        }
+        OffsetRange previous = split.previous();
+        return previous == null ? -1 : map.findSegmentIndex(Math.min(offset, previous.getCopyEndOffset()) - 1);
+    }
+
     /** Returns the segment that replaced the lost tail of the last of {@code gaps}, or the number of segments. */
     int findReplacementIndex(List<OriginGap> gaps) {
         OriginGap gap = gaps.get(gaps.size() - 1);

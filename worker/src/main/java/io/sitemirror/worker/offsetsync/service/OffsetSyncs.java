@@ -2,18 +2,21 @@ package io.sitemirror.worker.offsetsync.service;
 
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.config.StartPosition;
+import io.sitemirror.worker.coordination.Membership;
 import io.sitemirror.worker.kafka.KafkaClients;
 import io.sitemirror.worker.kafka.KafkaEventLoop;
 import io.sitemirror.worker.kafka.MetadataLeaderEpochs;
 import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.kafka.log.LogClients;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
+import io.sitemirror.worker.offsetsync.OriginHistories;
 import io.sitemirror.worker.offsetsync.SyncRecorder;
 import io.sitemirror.worker.offsetsync.log.EpochMonitor;
 import io.sitemirror.worker.offsetsync.search.HeaderCache;
 import io.sitemirror.worker.offsetsync.search.RecentRanges;
 import io.sitemirror.worker.offsetsync.store.BatchingSyncRecorder;
 import io.sitemirror.worker.offsetsync.store.BrokerSyncTopic;
+import io.sitemirror.worker.offsetsync.store.HistoryAssigner;
 import io.sitemirror.worker.offsetsync.store.SyncStore;
 import io.sitemirror.worker.offsetsync.translation.SiteTranslator;
 import io.sitemirror.worker.runtime.ObservableValue;
@@ -35,6 +38,7 @@ public final class OffsetSyncs implements AutoCloseable {
     private final LogClients logClients;
     private final BrokerSyncTopic topic;
     private final SyncStore store;
+    private final HistoryAssigner histories;
     private final ObservableValue<MirrorConfig> config;
     private final ObservableValue<TopicCatalog> catalog;
     private final ProblemRegistry problems;
@@ -53,6 +57,14 @@ public final class OffsetSyncs implements AutoCloseable {
         logClients = LogClients.create(eventLoop);
         topic = new BrokerSyncTopic(eventLoop, logClients.producer(), internalTopics);
         store = new SyncStore(eventLoop, logClients.reader(), topic, catalog, problems);
+        histories = new HistoryAssigner(
+                eventLoop,
+                logClients.reader(),
+                new MetadataLeaderEpochs(eventLoop.getBrokerClient().getMetadata()),
+                store.getHistories(),
+                catalog);
+        histories.start();
+        eventLoop.execute(() -> eventLoop.getBrokerClient().getOutageDetector().setListener(histories::onOutageEnded));
     }
 
     /** Starts loading the stored syncs in the background. */
@@ -70,12 +82,21 @@ public final class OffsetSyncs implements AutoCloseable {
         return logClients;
     }
 
+    public OriginHistories getOriginHistories() {
+        return histories;
+    }
+
     /** Returns a recorder for the thread of {@code scheduler}, to which {@code reader} belongs. */
     public SyncRecorder createRecorder(Scheduler scheduler, LogReader reader) {
         BatchingSyncRecorder recorder = new BatchingSyncRecorder(scheduler, reader, store, problems);
         recorder.setStartsAtEarliest(copy ->
                 config.get().topics().getRule(copy.origin().name()).start().equals(StartPosition.EARLIEST));
         return recorder;
+    }
+
+    /** Polls for leader epochs without a history ID whenever this worker leads {@code site}. */
+    public void followLeadership(String site, Membership membership) {
+        histories.setLeaderCheck(() -> membership.isLeaderOf(site));
     }
 
     /** Returns a translator for the thread of {@code callerLoop}, to which {@code reader} belongs. */
@@ -90,6 +111,7 @@ public final class OffsetSyncs implements AutoCloseable {
                 leaderEpochs,
                 epochMonitor,
                 store,
+                histories,
                 catalog,
                 new HeaderCache.Budget(MAX_CACHED_RANGE_COUNT, MAX_WINDOW_RANGE_COUNT),
                 problems);

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.feed.RecordFingerprint;
+import io.sitemirror.worker.history.OriginHistory;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.kafka.fetch.ProducerState;
@@ -11,6 +12,7 @@ import io.sitemirror.worker.offsetsync.DeletedEpochEnd;
 import io.sitemirror.worker.offsetsync.PartitionRecorder;
 import io.sitemirror.worker.offsetsync.StoredTail;
 import io.sitemirror.worker.offsetsync.SyncRecorder;
+import io.sitemirror.worker.offsetsync.SyncRecorder.DeletedRecord;
 import io.sitemirror.worker.offsetsync.log.MapRecovery;
 import io.sitemirror.worker.offsetsync.log.PartitionReader;
 import io.sitemirror.worker.offsetsync.log.TrailingMarkerCheck;
@@ -36,6 +38,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicIdPartition;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
@@ -96,6 +99,17 @@ public final class BatchingSyncRecorder implements SyncRecorder {
         } else {
             store.runWhenLoaded(shard, scheduler, answer, answer);
         }
+    }
+
+    @Override
+    public OriginHistory getHistory(TopicPartition copy) {
+        return Objects.requireNonNullElse(store.getHistories().findHistory(copy), OriginHistory.EMPTY);
+    }
+
+    @Override
+    public void storeHistory(TopicPartition copy, OriginHistory history) {
+        store.getHistories()
+                .updateHistory(copy, stored -> stored.addEntries(history.listEntries(), history.getHeadId()), () -> {});
     }
 
     @Override
@@ -317,9 +331,29 @@ public final class BatchingSyncRecorder implements SyncRecorder {
         }
 
         @Override
+        public long getHistoryId() {
+            return builder.getHistoryId();
+        }
+
+        @Override
+        public void recordHistoryId(long historyId) {
+            if (builder.setHistoryId(historyId)) {
+                writeSnapshot();
+            }
+        }
+
+        @Override
         public @Nullable OriginPosition findCopiedEpochEnd(int maxLeaderEpoch, long minCopyOffset) {
-            return builder.build(fenceLeaderEpoch, fenceOffset, sequence)
-                    .findCopiedEpochEnd(maxLeaderEpoch, minCopyOffset);
+            OffsetMap map = getMap();
+            OriginPosition mappedEnd = map.findCopiedEpochEnd(maxLeaderEpoch, minCopyOffset);
+            OriginPosition chainEnd =
+                    map.findEpochEndInChain(getHistory(takeover.partition.topicPartition()), maxLeaderEpoch);
+            return chainEnd != null
+                            && (mappedEnd == null
+                                    || !mappedEnd.topicId().equals(chainEnd.topicId())
+                                    || mappedEnd.offset() < chainEnd.offset())
+                    ? chainEnd
+                    : mappedEnd;
         }
 
         @Override

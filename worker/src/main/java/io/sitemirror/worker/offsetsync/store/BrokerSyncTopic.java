@@ -83,7 +83,7 @@ public final class BrokerSyncTopic implements SyncTopic {
             }));
             return;
         }
-        Map<String, String> configs = name.equals(GAPS.topic())
+        Map<String, String> configs = name.equals(GAPS.topic()) || name.equals(HISTORIES.topic())
                 ? Map.of(
                         TopicConfig.SEGMENT_BYTES_CONFIG,
                         Integer.toString(SEGMENT_BYTES),

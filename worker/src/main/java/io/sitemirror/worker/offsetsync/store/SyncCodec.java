@@ -73,6 +73,7 @@ final class SyncCodec {
     private static StoredSyncSegment.Builder encodeSegment(Segment segment) {
         return StoredSyncSegment.newBuilder()
                 .setCopyOffset(segment.copyOffset())
+                .setHistoryId(segment.historyId())
                 .setOriginTopicId(TopicIds.toProto(segment.start().topicId()))
                 .setStartLeaderEpoch(segment.start().leaderEpoch())
                 .setStartOffset(segment.start().offset())
@@ -119,7 +120,8 @@ final class SyncCodec {
                             TopicIds.fromProto(segment.getOriginTopicId()),
                             segment.getStartLeaderEpoch(),
                             checkBounds("start offset", segment.getStartOffset(), 0, MAX_OFFSET)),
-                    new LogPosition(segment.getPreviousEndLeaderEpoch(), segment.getPreviousEndOffset())));
+                    new LogPosition(segment.getPreviousEndLeaderEpoch(), segment.getPreviousEndOffset()),
+                    segment.getHistoryId()));
         }
         return List.copyOf(segments);
     }

@@ -42,7 +42,7 @@ import org.jspecify.annotations.Nullable;
 public final class SyncStore {
     public static final Duration CLEANUP_INTERVAL = Duration.ofHours(1);
 
-    private static final String FORMAT_PROBLEM_KIND = "offset_sync_invalid";
+    static final String FORMAT_PROBLEM_KIND = "offset_sync_invalid";
     private static final long MIN_PROGRESS_INTERVAL_MS = 200;
     private static final long MAX_PROGRESS_INTERVAL_MS = 1_000;
 
@@ -60,6 +60,7 @@ public final class SyncStore {
     private final SyncTopicReaders shardReaders;
     private final SyncTopicReaders legacyReaders;
     private final GapSnapshots gapSnapshots;
+    private final HistoryStore histories;
     private final SyncTopic topic;
     private final Map<TopicPartition, SyncWriter> writers = new HashMap<>();
 
@@ -91,6 +92,7 @@ public final class SyncStore {
         legacyReaders = new SyncTopicReaders(
                 SyncTopic.LEGACY_NAME, scheduler, reader, topic, problems, this::applyRecords, partition -> {});
         gapSnapshots = new GapSnapshots(scheduler, reader, topic, problems, index, this::applyRecords);
+        histories = new HistoryStore(scheduler, reader, topic, catalog, problems);
         scheduler.execute(() -> {
             shardReaders.checkTopic(true);
             gapSnapshots.startReading();
@@ -102,6 +104,10 @@ public final class SyncStore {
 
     public SyncIndex getIndex() {
         return index;
+    }
+
+    public HistoryStore getHistories() {
+        return histories;
     }
 
     public RangeArchive getArchive() {

@@ -16,6 +16,9 @@ public interface SyncTopic {
     /** The only partition of a topic that brokers flush at each write. It has the snapshots with a new gap. */
     TopicPartition GAPS = new TopicPartition("__sitemirror.offset-gaps", 0);
 
+    /** The only partition of a topic that brokers flush at each write. It has the history of each mirrored partition. */
+    TopicPartition HISTORIES = new TopicPartition("__sitemirror.histories", 0);
+
     /** The topic of the first release, with all snapshots in one partition and all progress in another. */
     String LEGACY_NAME = "__sitemirror.offset-syncs";
 

@@ -90,6 +90,13 @@ final class SyncTopicReaders {
         });
     }
 
+    /** Reads all partitions again from their start. */
+    void reopenReaders() {
+        if (checked) {
+            readers.forEach(this::openReader);
+        }
+    }
+
     private void applyTopicId(@Nullable Uuid currentId) {
         checkScheduled = false;
         if (!checked || !Objects.equals(currentId, topicId)) {

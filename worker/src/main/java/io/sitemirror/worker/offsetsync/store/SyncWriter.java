@@ -82,15 +82,17 @@ final class SyncWriter {
     }
 
     private void append(byte[] key, byte @Nullable [] value, Runnable onFailure) {
+        append(key, value, () -> {}, onFailure);
+    }
+
+    void append(byte[] key, byte @Nullable [] value, Runnable onSuccess, Runnable onFailure) {
         topic.append(
                 partition,
                 key,
                 value,
                 error -> scheduler.execute(() -> {
                     updateProblem(error);
-                    if (error != null) {
-                        onFailure.run();
-                    }
+                    (error == null ? onSuccess : onFailure).run();
                 }));
     }
 

@@ -1,6 +1,9 @@
 package io.sitemirror.worker.offsetsync.translation;
 
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.history.HistoryEntry;
+import io.sitemirror.worker.history.HistoryPosition;
+import io.sitemirror.worker.history.OriginHistory;
 import io.sitemirror.worker.kafka.TopicIds;
 import io.sitemirror.worker.offsetsync.map.LastRecord;
 import io.sitemirror.worker.offsetsync.map.OffsetMap;
@@ -9,8 +12,9 @@ import io.sitemirror.worker.proto.CopyEnd;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tracks whether the later leader epoch of a position may have replaced a copy's last records. A verdict of the origin or of
- * another copy settles that. Progress may consist of lost records that were in flight, so it counts only where no verdict is possible.
+ * Tracks whether the later leader epoch of a position may have replaced a copy's last records. The origin's
+ * history settles that, or else a verdict of the origin or of another copy. Progress does not, because it may consist of
+ * lost records that were in flight.
  */
 final class CopyEndValidation {
     private int maxPositionEpoch = OriginPosition.UNKNOWN_EPOCH;
@@ -22,7 +26,7 @@ final class CopyEndValidation {
     private @Nullable CopyEnd verdict;
 
     /** Records the epoch of {@code position}, and returns whether it is beyond a copy end that it may have replaced. */
-    boolean mayEndInLostTail(OffsetMap map, OriginPosition position) {
+    boolean mayEndInLostTail(OffsetMap map, @Nullable OriginHistory history, OriginPosition position) {
         int endEpoch = map.progress().originEnd().leaderEpoch();
         if (endEpoch < 0 || position.leaderEpoch() <= endEpoch || map.segments().isEmpty()) {
             return false;
@@ -35,6 +39,9 @@ final class CopyEndValidation {
         if (!position.topicId().equals(end.topicId()) || position.offset() < end.offset()) {
             return false;
         }
+        if (history != null && continuesEnd(history, map, position.leaderEpoch())) {
+            return false;
+        }
         if (unvalidatedEnd == null
                 || !unvalidatedEnd.topicId().equals(end.topicId())
                 || position.leaderEpoch() > maxPositionEpoch) {
@@ -42,10 +49,16 @@ final class CopyEndValidation {
             unvalidatedEnd = end;
             verdict = null;
         }
-        if (verdict != null && verdict.getRetained() && coversEnd(verdict, end)) {
-            return false;
-        }
-        return end.equals(unvalidatedEnd) || createQuery(map) != null;
+        return verdict == null || !verdict.getRetained() || !coversEnd(verdict, end);
+    }
+
+    /** Returns whether the origin's chain has {@code leaderEpoch}, and all records of the last segment of {@code map}. */
+    private static boolean continuesEnd(OriginHistory history, OffsetMap map, int leaderEpoch) {
+        int lastIndex = map.segments().size() - 1;
+        HistoryPosition end = map.identifyPosition(history, lastIndex, map.getSegmentEnd(lastIndex));
+        return end.historyId() != HistoryEntry.NO_ID
+                && history.findRecordEntry(history.getHeadId(), leaderEpoch, Long.MAX_VALUE) != null
+                && end.toOriginPosition().equals(history.findRetainedEnd(end));
     }
 
     /** Returns the query for the origin without its partition, or null if the end of {@code map} needs or permits none. */

@@ -1,6 +1,9 @@
 package io.sitemirror.worker.offsetsync.translation;
 
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.history.HistoryEntry;
+import io.sitemirror.worker.history.HistoryPosition;
+import io.sitemirror.worker.history.OriginHistory;
 import io.sitemirror.worker.kafka.LeaderEpochs;
 import io.sitemirror.worker.kafka.TopicIds;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
@@ -24,6 +27,7 @@ import io.sitemirror.worker.offsetsync.search.EvictedSegmentSearch;
 import io.sitemirror.worker.offsetsync.search.GapSearch;
 import io.sitemirror.worker.offsetsync.search.HeaderCache;
 import io.sitemirror.worker.offsetsync.search.HeaderSearch;
+import io.sitemirror.worker.offsetsync.search.HistoryMatch;
 import io.sitemirror.worker.offsetsync.store.RangeArchive;
 import io.sitemirror.worker.offsetsync.store.SyncStore;
 import io.sitemirror.worker.proto.CopyEnd;
@@ -86,7 +90,7 @@ final class CopyTranslator extends PartitionTranslator implements TailProbe.List
             RemoteTopic topic,
             SyncStore store,
             OffsetTranslator.ChangeListener changeListener) {
-        super(reader, leaderEpochs, epochMonitor, END_LOOKUP_DELAY, changeListener);
+        super(reader, leaderEpochs, epochMonitor, store.getHistories(), END_LOOKUP_DELAY, changeListener);
         this.headers = new HeaderSearch(reader, log, headerBudget, this::onLookupComplete);
         this.evictedSegments = new EvictedSegmentSearch(reader, log, this::onLookupComplete);
         this.originTopicId = topic.origin().topicId();
@@ -376,8 +380,67 @@ final class CopyTranslator extends PartitionTranslator implements TailProbe.List
 
     @Override
     @Nullable
+    HistoryPosition findHistoryPosition(OriginHistory history, long offset, OriginPosition position) {
+        CopySearch currentSearch = getSearch();
+        if (currentSearch == null) {
+            return null;
+        }
+        OffsetMap map = currentSearch.map();
+        Integer index = map.segments().size() > 1
+                ? currentSearch.findReadSegmentIndex(
+                        Math.min(offset, map.progress().copyEndOffset()))
+                : Integer.valueOf(map.segments().size() - 1);
+        if (index == null) {
+            return null;
+        }
+        return index < 0
+                ? HistoryPosition.of(position, HistoryEntry.NO_ID)
+                : map.identifyPosition(history, index, position);
+    }
+
+    @Override
+    @Nullable
+    LocalPosition findLocalPosition(
+            OriginHistory history,
+            HistoryPosition position,
+            @Nullable List<OriginGap> gaps,
+            long groupOffset,
+            long readEndOffset) {
+        CopySearch currentSearch = getSearch();
+        HistoryMatch match = currentSearch == null ? null : HistoryMatch.find(currentSearch.map(), history, position);
+        if (currentSearch == null || match == null) {
+            return findLocalPosition(position.toOriginPosition(), gaps, groupOffset, readEndOffset);
+        }
+        LocalPosition result = searchPosition(match.readEnd(), match, gaps, groupOffset, readEndOffset);
+        if (result == null || match.readEnd().offset() == position.offset()) {
+            return result;
+        }
+        // The position is in another history. The copy may get that one next, and then has a later translation.
+        requestNotification();
+        if (!match.segmentLost()) {
+            return result.kind() == LocalPosition.Kind.BEFORE_GAP
+                    ? result
+                    : new LocalPosition(result.offset(), LocalPosition.Kind.DIVERGED);
+        }
+        long segmentEndOffset = currentSearch.map().getSegmentEndOffset(match.segmentIndex());
+        return new LocalPosition(
+                Math.max(result.offset(), Math.min(groupOffset, segmentEndOffset)), LocalPosition.Kind.BEFORE_GAP);
+    }
+
+    @Override
+    @Nullable
     LocalPosition findLocalPosition(
             OriginPosition position, @Nullable List<OriginGap> gaps, long groupOffset, long readEndOffset) {
+        return searchPosition(position, null, gaps, groupOffset, readEndOffset);
+    }
+
+    /** Without a {@code match}, leader epochs and offsets select the segment, and a position that may be in two passes neither. */
+    private @Nullable LocalPosition searchPosition(
+            OriginPosition position,
+            @Nullable HistoryMatch match,
+            @Nullable List<OriginGap> gaps,
+            long groupOffset,
+            long readEndOffset) {
         CopySearch validatedSearch = getSearch();
         if (validatedSearch == null) {
             // A copy that has never had a record needs no map. Without an offset, a consumer could start after its
@@ -386,7 +449,9 @@ final class CopyTranslator extends PartitionTranslator implements TailProbe.List
                     ? log.createPosition(0, LocalPosition.Kind.CLAMPED)
                     : null;
         }
-        CopySearch currentSearch = validatedSearch.withPassedGaps(position, gaps);
+        CopySearch currentSearch = match == null
+                ? validatedSearch.withPassedGaps(position, gaps)
+                : validatedSearch.withMinSegmentIndex(position, match.segmentIndex());
         LocalPosition result =
                 currentSearch.findLocalPosition(position, isLaterIncarnation(position, gaps, currentSearch.map()));
         if (result == null) {
@@ -399,7 +464,8 @@ final class CopyTranslator extends PartitionTranslator implements TailProbe.List
             tailProbe.startPolling();
             return null;
         }
-        if (endValidation.mayEndInLostTail(currentSearch.map(), position)
+        if (match == null
+                && endValidation.mayEndInLostTail(currentSearch.map(), getLoadedHistory(), position)
                 && groupOffset != -1
                 && Math.max(groupOffset, log.getStartOffset())
                         < currentSearch.map().getRecordsEndOffset()) {
@@ -421,7 +487,7 @@ final class CopyTranslator extends PartitionTranslator implements TailProbe.List
                             Math.min(result.offset(), Math.max(unreadOffset, groupOffset)),
                             LocalPosition.Kind.BEFORE_GAP);
         }
-        if (groupOffset != -1 && OriginGap.findDivergence(position, gaps) == null) {
+        if (match == null && groupOffset != -1 && OriginGap.findDivergence(position, gaps) == null) {
             result = GapSearch.limitAmbiguousTranslation(currentSearch, result, position, Math.max(0, groupOffset));
             if (result == null) {
                 return null;

@@ -1,6 +1,9 @@
 package io.sitemirror.worker.offsetsync.translation;
 
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.history.HistoryEntry;
+import io.sitemirror.worker.history.HistoryPosition;
+import io.sitemirror.worker.history.OriginHistory;
 import io.sitemirror.worker.kafka.LeaderEpochs;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.offsetsync.ConvertedCommit;
@@ -8,9 +11,11 @@ import io.sitemirror.worker.offsetsync.LocalPosition;
 import io.sitemirror.worker.offsetsync.LocalPosition.Kind;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.offsetsync.OriginGap;
+import io.sitemirror.worker.offsetsync.OriginHistories;
 import io.sitemirror.worker.offsetsync.log.EpochMonitor;
 import io.sitemirror.worker.offsetsync.log.LocalLog;
 import io.sitemirror.worker.offsetsync.log.PartitionReader;
+import io.sitemirror.worker.offsetsync.store.HistoryStore;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -22,12 +27,66 @@ final class OriginTranslator extends PartitionTranslator {
     /** Callers query once per 100 ms, and the result should be there for their next query. */
     private static final Duration END_LOOKUP_DELAY = Duration.ofMillis(10);
 
+    /** After this time, commits in a new leader epoch proceed without a history ID. */
+    private static final Duration ASSIGNMENT_TIMEOUT = Duration.ofSeconds(1);
+
+    private final OriginHistories assigner;
+    private int requiredEpoch = OriginPosition.UNKNOWN_EPOCH;
+    private long assignmentDeadlineNanos;
+
     OriginTranslator(
             PartitionReader reader,
             LeaderEpochs leaderEpochs,
             EpochMonitor epochMonitor,
+            HistoryStore histories,
+            OriginHistories assigner,
             OffsetTranslator.ChangeListener changeListener) {
-        super(reader, leaderEpochs, epochMonitor, END_LOOKUP_DELAY, changeListener);
+        super(reader, leaderEpochs, epochMonitor, histories, END_LOOKUP_DELAY, changeListener);
+        this.assigner = assigner;
+    }
+
+    @Override
+    @Nullable
+    HistoryPosition findHistoryPosition(OriginHistory history, long offset, OriginPosition position) {
+        HistoryPosition result = history.identifyPosition(history.getHeadId(), position);
+        HistoryEntry head = history.getHead();
+        if (result.historyId() != HistoryEntry.NO_ID
+                || position.offset() <= log.getStartOffset()
+                || !position.topicId().equals(getPartition().topicId())
+                || (head != null
+                        && head.topicId().equals(position.topicId())
+                        && position.leaderEpoch() <= head.leaderEpoch())) {
+            return result;
+        }
+        if (position.leaderEpoch() > requiredEpoch) {
+            requiredEpoch = position.leaderEpoch();
+            assignmentDeadlineNanos = reader.getNanoTime() + ASSIGNMENT_TIMEOUT.toNanos();
+            assigner.requireEpoch(getPartition(), requiredEpoch);
+            reader.schedule(ASSIGNMENT_TIMEOUT, this::onLookupComplete);
+        }
+        return requiredEpoch >= 0 && assignmentDeadlineNanos - reader.getNanoTime() > 0 ? null : result;
+    }
+
+    @Override
+    void discardDerivedState() {
+        // The timer was cancelled with the reader's other operations.
+        requiredEpoch = OriginPosition.UNKNOWN_EPOCH;
+    }
+
+    @Override
+    @Nullable
+    LocalPosition findLocalPosition(
+            OriginHistory history,
+            HistoryPosition position,
+            @Nullable List<OriginGap> gaps,
+            long groupOffset,
+            long readEndOffset) {
+        OriginPosition retainedEnd =
+                Objects.requireNonNullElse(history.findRetainedEnd(position), position.toOriginPosition());
+        LocalPosition result = findLocalPosition(retainedEnd, gaps, groupOffset, readEndOffset);
+        return result != null && result.kind() == Kind.EXACT && retainedEnd.offset() < position.offset()
+                ? new LocalPosition(result.offset(), Kind.DIVERGED)
+                : result;
     }
 
     @Override

@@ -1,6 +1,9 @@
 package io.sitemirror.worker.offsetsync.translation;
 
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.history.HistoryEntry;
+import io.sitemirror.worker.history.HistoryPosition;
+import io.sitemirror.worker.history.OriginHistory;
 import io.sitemirror.worker.kafka.LeaderEpochs;
 import io.sitemirror.worker.offsetsync.ConvertedCommit;
 import io.sitemirror.worker.offsetsync.LocalPosition;
@@ -10,6 +13,7 @@ import io.sitemirror.worker.offsetsync.log.CommitEpochCheck;
 import io.sitemirror.worker.offsetsync.log.EpochMonitor;
 import io.sitemirror.worker.offsetsync.log.LocalLog;
 import io.sitemirror.worker.offsetsync.log.PartitionReader;
+import io.sitemirror.worker.offsetsync.store.HistoryStore;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -23,18 +27,22 @@ abstract sealed class PartitionTranslator implements LocalLog.Listener permits O
     final PartitionReader reader;
     final LocalLog log;
     final CommitEpochCheck epochCheck;
+    private final HistoryStore histories;
     private final OffsetTranslator.ChangeListener changeListener;
     /** Whether a null or clamped result was returned since the last notification. */
     private boolean resultPending;
 
     private boolean used = true;
+    private List<HistoryEntry> lostEntries = List.of();
 
     PartitionTranslator(
             PartitionReader reader,
             LeaderEpochs leaderEpochs,
             EpochMonitor epochMonitor,
+            HistoryStore histories,
             Duration endLookupDelay,
             OffsetTranslator.ChangeListener changeListener) {
+        this.histories = histories;
         this.reader = reader;
         this.changeListener = changeListener;
         this.log = new LocalLog(reader, leaderEpochs, endLookupDelay, this);
@@ -46,6 +54,16 @@ abstract sealed class PartitionTranslator implements LocalLog.Listener permits O
 
     abstract @Nullable LocalPosition findLocalPosition(
             OriginPosition position, @Nullable List<OriginGap> gaps, long groupOffset, long readEndOffset);
+
+    /** Translates a position whose history ID is known, or older than the entries of {@code history}. */
+    abstract @Nullable LocalPosition findLocalPosition(
+            OriginHistory history,
+            HistoryPosition position,
+            @Nullable List<OriginGap> gaps,
+            long groupOffset,
+            long readEndOffset);
+
+    abstract @Nullable HistoryPosition findHistoryPosition(OriginHistory history, long offset, OriginPosition position);
 
     /** Adds the gaps that depend on the group's position and on its {@code previous} checkpoints. */
     abstract ConvertedCommit addGroupGaps(ConvertedCommit commit, Supplier<List<ConvertedCommit>> previous);
@@ -144,6 +162,57 @@ abstract sealed class PartitionTranslator implements LocalLog.Listener permits O
         LocalPosition result = log.isLoaded() ? findLocalPosition(position, gaps, groupOffset, readEndOffset) : null;
         resultPending |= result == null || result.isBeyondCopy();
         return result;
+    }
+
+    /** See {@link OffsetTranslator#findHistory}. */
+    final @Nullable OriginHistory findHistory() {
+        OriginHistory history = getLoadedHistory();
+        resultPending |= history == null;
+        return history;
+    }
+
+    final @Nullable OriginHistory getLoadedHistory() {
+        return histories.findHistory(getPartition().topicPartition());
+    }
+
+    /** See {@link OffsetTranslator#identifyPosition}. */
+    final @Nullable HistoryPosition identifyPosition(long offset, OriginPosition position) {
+        prepareQuery();
+        OriginHistory history = findHistory();
+        HistoryPosition result =
+                history != null && log.isLoaded() ? findHistoryPosition(history, offset, position) : null;
+        resultPending |= result == null;
+        return result;
+    }
+
+    /** See {@link OffsetTranslator#translatePosition}. */
+    final @Nullable LocalPosition translatePosition(
+            HistoryPosition position, @Nullable List<OriginGap> gaps, long groupOffset, long readEndOffset) {
+        if (position.historyId() == HistoryEntry.NO_ID) {
+            return toLocal(position.toOriginPosition(), gaps, groupOffset, readEndOffset);
+        }
+        prepareQuery();
+        OriginHistory history = findHistory();
+        LocalPosition result = null;
+        if (history != null && log.isLoaded()) {
+            result = history.isUnknown(position)
+                    ? log.createPosition(Math.max(0, groupOffset), LocalPosition.Kind.UNVALIDATED)
+                    : findLocalPosition(history, position, gaps, groupOffset, readEndOffset);
+        }
+        resultPending |= result == null || result.isBeyondCopy();
+        return result;
+    }
+
+    /** A history that only grows at its head changes no result that is final. */
+    final void onHistoryChanged() {
+        OriginHistory history = getLoadedHistory();
+        List<HistoryEntry> previous = lostEntries;
+        lostEntries = history == null ? previous : history.lostEntries();
+        if (lostEntries.equals(previous)) {
+            onLookupComplete();
+        } else {
+            onInvalidation();
+        }
     }
 
     /** Notifies the listener of the next change, although no result is null or clamped. */

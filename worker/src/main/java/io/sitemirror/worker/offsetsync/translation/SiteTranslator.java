@@ -2,6 +2,9 @@ package io.sitemirror.worker.offsetsync.translation;
 
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.history.HistoryEntry;
+import io.sitemirror.worker.history.HistoryPosition;
+import io.sitemirror.worker.history.OriginHistory;
 import io.sitemirror.worker.kafka.LeaderEpochs;
 import io.sitemirror.worker.kafka.PartitionMaps;
 import io.sitemirror.worker.kafka.fetch.LogReader;
@@ -9,6 +12,7 @@ import io.sitemirror.worker.offsetsync.ConvertedCommit;
 import io.sitemirror.worker.offsetsync.LocalPosition;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.offsetsync.OriginGap;
+import io.sitemirror.worker.offsetsync.OriginHistories;
 import io.sitemirror.worker.offsetsync.log.EpochMonitor;
 import io.sitemirror.worker.offsetsync.log.LocalLog;
 import io.sitemirror.worker.offsetsync.log.PartitionReader;
@@ -56,6 +60,7 @@ public final class SiteTranslator implements OffsetTranslator {
     private final LeaderEpochs leaderEpochs;
     private final EpochMonitor epochMonitor;
     private final SyncStore store;
+    private final OriginHistories assigner;
     private final HeaderCache.Budget headerBudget;
     private final ProblemRegistry problems;
     private final Map<TopicPartition, PartitionTranslator> translators = PartitionMaps.createMap();
@@ -86,6 +91,7 @@ public final class SiteTranslator implements OffsetTranslator {
             LeaderEpochs leaderEpochs,
             EpochMonitor epochMonitor,
             SyncStore store,
+            OriginHistories assigner,
             ObservableValue<TopicCatalog> catalog,
             HeaderCache.Budget headerBudget,
             ProblemRegistry problems) {
@@ -94,6 +100,7 @@ public final class SiteTranslator implements OffsetTranslator {
         this.leaderEpochs = leaderEpochs;
         this.epochMonitor = epochMonitor;
         this.store = store;
+        this.assigner = assigner;
         this.catalog = catalog.get();
         this.headerBudget = headerBudget;
         this.problems = problems;
@@ -111,6 +118,7 @@ public final class SiteTranslator implements OffsetTranslator {
                     forEachTranslator(changedCopies, CopyTranslator::loadStoredMap);
                     forEachTranslator(extendedCopies, CopyTranslator::onMapExtended);
                 }));
+        store.getHistories().addListener(partitions -> scheduler.execute(() -> applyHistories(partitions)));
     }
 
     /** Creates the translators in advance, because mass first commits or a takeover need thousands at once. */
@@ -185,8 +193,53 @@ public final class SiteTranslator implements OffsetTranslator {
             long groupOffset,
             long readEndOffset) {
         PartitionTranslator translator = getTranslator(partition);
-        LocalPosition result =
-                translator == null ? null : translator.toLocal(position, gaps, groupOffset, readEndOffset);
+        return translator == null
+                ? null
+                : startFollowUps(translator, translator.toLocal(position, gaps, groupOffset, readEndOffset));
+    }
+
+    @Override
+    public @Nullable LocalPosition translatePosition(
+            TopicPartition partition,
+            HistoryPosition position,
+            @Nullable List<OriginGap> gaps,
+            long groupOffset,
+            long readEndOffset) {
+        PartitionTranslator translator = getTranslator(partition);
+        return translator == null
+                ? null
+                : startFollowUps(translator, translator.translatePosition(position, gaps, groupOffset, readEndOffset));
+    }
+
+    @Override
+    public @Nullable OriginHistory findHistory(TopicPartition partition) {
+        PartitionTranslator translator = getTranslator(partition);
+        return translator == null ? null : translator.findHistory();
+    }
+
+    @Override
+    public @Nullable HistoryPosition identifyPosition(TopicPartition partition, long offset, OriginPosition position) {
+        PartitionTranslator translator = getTranslator(partition);
+        return translator == null ? null : translator.identifyPosition(offset, position);
+    }
+
+    @Override
+    public void addHistoryEntries(TopicPartition partition, List<HistoryEntry> entries) {
+        OriginHistory known = store.getHistories().findHistory(partition);
+        if (known == null || entries.stream().anyMatch(entry -> known.findEntry(entry.id()) == null)) {
+            boolean isOrigin = !catalog.remoteTopics().containsKey(partition.topic());
+            store.getHistories()
+                    .updateHistory(
+                            partition,
+                            history ->
+                                    isOrigin ? history.addEntriesAtOrigin(entries) : history.addEntriesAtCopy(entries),
+                            () -> {});
+        }
+    }
+
+    /** Starts the queries to other sites that can improve {@code result}, and returns it. */
+    private @Nullable LocalPosition startFollowUps(PartitionTranslator translator, @Nullable LocalPosition result) {
+        TopicPartition partition = translator.getPartition().topicPartition();
         if (result != null
                 && result.kind() == LocalPosition.Kind.UNVALIDATED
                 && translator instanceof CopyTranslator copy) {
@@ -369,7 +422,8 @@ public final class SiteTranslator implements OffsetTranslator {
         ChangeListener onChange = this::scheduleNotification;
         PartitionTranslator translator;
         if (remoteTopic == null) {
-            translator = new OriginTranslator(partitionReader, leaderEpochs, epochMonitor, onChange);
+            translator = new OriginTranslator(
+                    partitionReader, leaderEpochs, epochMonitor, store.getHistories(), assigner, onChange);
         } else {
             CopyId copy = new CopyId(topicId, partition.partition());
             CopyTranslator copyTranslator = new CopyTranslator(
@@ -419,6 +473,16 @@ public final class SiteTranslator implements OffsetTranslator {
             preloadTopics();
         }
         catalogListener.run();
+    }
+
+    /** An empty set follows a load, for which any translator may be waiting. */
+    private void applyHistories(Set<TopicPartition> partitions) {
+        for (TopicPartition partition : partitions.isEmpty() ? translators.keySet() : partitions) {
+            PartitionTranslator translator = translators.get(partition);
+            if (translator != null) {
+                translator.onHistoryChanged();
+            }
+        }
     }
 
     private void forEachTranslator(List<CopyId> copies, Consumer<CopyTranslator> action) {

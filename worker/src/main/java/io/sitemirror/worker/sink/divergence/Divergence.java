@@ -3,6 +3,9 @@ package io.sitemirror.worker.sink.divergence;
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.feed.OtherLastRecord;
+import io.sitemirror.worker.history.HistoryEntry;
+import io.sitemirror.worker.history.HistoryPosition;
+import io.sitemirror.worker.history.OriginHistory;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,13 +14,46 @@ import org.jspecify.annotations.Nullable;
  * @param reported the origin's highest earlier epoch and its end offset, at most that of {@code previous}. The epoch is
  *     unknown if the origin's epochs have decreased.
  * @param otherLastRecord if present, the histories differ only if this record was never copied
+ * @param retainedEnd if present, history IDs show that the origin has lost the copy's records from this position on
  */
 public record Divergence(
         OriginPosition previous,
         OriginPosition reported,
-        @Nullable OtherLastRecord otherLastRecord) {
+        @Nullable OtherLastRecord otherLastRecord,
+        @Nullable OriginPosition retainedEnd) {
+    public Divergence(OriginPosition previous, OriginPosition reported, @Nullable OtherLastRecord otherLastRecord) {
+        this(previous, reported, otherLastRecord, null);
+    }
+
     public Divergence(OriginPosition previous, OriginPosition reported) {
         this(previous, reported, null);
+    }
+
+    /**
+     * Returns the divergence of a copy that ends at {@code position}, or null if the origin's chain has that position or
+     * the position has no history ID. This needs none of the records, which both sites may have deleted.
+     *
+     * @param segmentHistoryId the ID whose chain has the copy's last records
+     */
+    public static @Nullable Divergence findInHistory(
+            OriginHistory history, long segmentHistoryId, OriginPosition position) {
+        HistoryPosition copyEnd = history.identifyPosition(segmentHistoryId, position);
+        OriginPosition retainedEnd =
+                copyEnd.historyId() == HistoryEntry.NO_ID ? null : history.findRetainedEnd(copyEnd);
+        if (retainedEnd == null || retainedEnd.equals(position)) {
+            return null;
+        }
+        // The report equals that of a broker which still has its epochs, and has no epoch if one may have been reused.
+        OriginPosition reported = history.chain().stream()
+                .filter(entry -> entry.startOffset() >= retainedEnd.offset())
+                .findFirst()
+                .filter(replacement -> replacement.leaderEpoch() > position.leaderEpoch())
+                .map(replacement -> new OriginPosition(
+                        position.topicId(),
+                        retainedEnd.leaderEpoch(),
+                        Math.min(replacement.startOffset(), position.offset())))
+                .orElse(new OriginPosition(position.topicId(), OriginPosition.UNKNOWN_EPOCH, retainedEnd.offset()));
+        return new Divergence(position, reported, null, retainedEnd);
     }
 
     /** Returns whether the report leaves {@code record} in the origin's log. An offset at its maximum ends no epoch. */

@@ -77,6 +77,17 @@ public final class DivergenceResolver implements Cancellable {
 
     private void rewindSubscriber(Divergence divergence, DivergenceSearch.Result result) {
         beforeResolution.run();
+        OriginPosition retainedEnd = divergence.retainedEnd();
+        OriginPosition foundEnd = result.resumePosition();
+        // Only a record that the search has found to be common outweighs the history IDs.
+        if (retainedEnd != null && (foundEnd.leaderEpoch() < 0 || foundEnd.offset() < retainedEnd.offset())) {
+            subscriber.resolveDivergence(
+                    retainedEnd,
+                    null,
+                    retainedEnd.offset(),
+                    divergence.previous().offset());
+            return;
+        }
         subscriber.resolveDivergence(
                 result.resumePosition(),
                 result.lastCommonRecord(),

@@ -1,9 +1,9 @@
 package io.sitemirror.worker.offsetsync.map;
 
-import static io.sitemirror.testing.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.history.OriginHistory;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
 import java.util.List;
 import org.apache.kafka.common.Uuid;
@@ -18,7 +18,7 @@ class EpochEndRetentionTest {
             ranges.addRecord(offset, offset / 100, 2L * offset);
         }
         return new OffsetMap(
-                List.of(new Segment(0, new OriginPosition(Uuid.ONE_UUID, -1, 0), LogPosition.ofOffset(0))),
+                List.of(new Segment(0, new OriginPosition(Uuid.ONE_UUID, -1, 0), LogPosition.ofOffset(0), 10)),
                 List.of(),
                 new SyncProgress(
                         OffsetMap.EMPTY.getVersion(),
@@ -31,14 +31,18 @@ class EpochEndRetentionTest {
     }
 
     @Test
-    void findsTheEndsOfEarlierEpochs() {
-        expectFailure("unclean-election-compacted-duplicates", "end of epoch", () -> {
-            for (int epoch = 0; epoch < 5; epoch++) {
-                assertThat(map.findCopiedEpochEnd(epoch, 0))
-                        .as("end of epoch %d", epoch)
-                        .isEqualTo(new OriginPosition(Uuid.ONE_UUID, epoch, 200L * epoch + 199));
-            }
-        });
+    void findsTheEndsOfEarlierEpochsInTheChain() {
+        OriginHistory history = OriginHistory.EMPTY;
+        for (int epoch = 0; epoch <= 9; epoch++) {
+            history = history.startEpoch(epoch + 1, Uuid.ONE_UUID, epoch, 200L * epoch, epoch);
+        }
+
+        for (int epoch = 0; epoch < 5; epoch++) {
+            assertThat(map.findEpochEndInChain(history, epoch))
+                    .as("end of epoch %d", epoch)
+                    .isEqualTo(new OriginPosition(Uuid.ONE_UUID, epoch, 200L * epoch + 200));
+        }
+        assertThat(map.findEpochEndInChain(history, 9)).isNull();
     }
 
     @Test

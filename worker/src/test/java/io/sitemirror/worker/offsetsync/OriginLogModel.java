@@ -17,7 +17,7 @@ import org.apache.kafka.common.header.Header;
  * The oracle of {@link TranslationSimulation}. It numbers every entry that the origin ever had, including lost ones and
  * those of earlier incarnations. A consumer that has read one entry has read no entry with a higher number.
  */
-final class OriginHistory {
+final class OriginLogModel {
     private final List<OriginHeader> entries = new ArrayList<>();
     private final Map<OriginHeader, Integer> numbers = new HashMap<>();
 
