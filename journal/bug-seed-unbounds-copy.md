@@ -1,5 +1,7 @@
 # Offsets that no consumer reads from lifted a copy's retention
 
+**Superseded.** Copies now [follow their origin's log start](copy-retention.md), which closed this bug and removed the code and tests named below.
+
 **Found by** an independent test of clients.
 
 **Symptom.** A consumer of `orders` was seeded in a new `orders-…-repartition`, whose copy then had unlimited retention. So had a copy in which the interceptor had stored a replay's end.

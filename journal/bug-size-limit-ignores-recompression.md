@@ -1,5 +1,7 @@
 # A copy's size limit ignored recompression
 
+**Superseded.** Copies now [follow their origin's log start](copy-retention.md), which closed this bug and removed the code and tests named below.
+
 **Found by.** The independent test of records. A copy deleted 141 of the 400 similar 520 KB documents that its origin retained.
 
 **Cause.** The growth factor modelled only the origin header and ended at 8. Large origin batches can compress far better than the copy's batches of 1 MB.

@@ -1,5 +1,7 @@
 # Another site's outdated answer let a copy delete unread records
 
+**Superseded.** Copies now [follow their origin's log start](copy-retention.md), which closed this bug and removed the code and tests named below.
+
 **Found by** an independent test of the fix in [bug-seed-unbounds-copy.md](bug-seed-unbounds-copy.md), once. A group left a topic unmatched at North and then subscribed to it
 at East without a commit. East's copy kept its bound of 7 days. No release had this bug.
 

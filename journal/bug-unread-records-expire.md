@@ -1,5 +1,7 @@
 # A bounded copy expired records that a reader had yet to read
 
+**Superseded.** Copies now [follow their origin's log start](copy-retention.md), which closed this bug and removed the code and tests named below.
+
 Fixed for groups and for repartition topics. **Found by** reading the documents.
 
 **Symptom.** The copy of a tiered or repartition topic retains 7 days. It deleted older records that its origin still had, although a share group

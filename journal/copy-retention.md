@@ -2,11 +2,48 @@
 
 ## Problem
 
+Up to 023d4171 each copy expired records by limits of its own. An origin's retention that was raised during an outage, as the alert advises, left the cut-off copy with 10 of 110 records,
+and `verify` reported success. Size factors, a purge monitor and a scan of the groups each guessed when an expiry was safe, and each had a known loss.
+
+## Decision
+
+The brokers expire nothing. The leader deletes what the origin's log start has passed (package `retention`; the behaviour is in [docs/retention.md](../docs/retention.md)).
+With that, the same outage leaves all 110 records. The options below were compared by reasoning; only the bold ones were built.
+
+| Question | Options |
+|---|---|
+| What stops the expiry | Raising the limit when the origin goes dark fails if the target's workers are down too. -1 is stored as an operator's value by a 023d4171 leader, after which nothing would ever be deleted. **A recognizable huge value**, to which a kept limit is added, survives such a leader and a loss of the catalog. |
+| Where the log starts come from | A new stream needs an upgraded origin. **A digest request with empty ranges** already returns the topic ID and log start in every release. A round costs one request per 500 partitions and site, every 5 minutes, and no local I/O for a partition whose origin has deleted nothing. |
+| From origin offset to copy offset | Reading each deleted record doubles the read load. A translator polls every partition every 5 s, and maps the start of a new topic past the former one's records. **The offset map's segments, and a bisection over headers** that the ranges narrow to one read for a non-transactional origin. Only batches of the sink's producers count, because a forwarded header would move the result past retained records. |
+| The delay after a change of leader | In memory, a leader that changes more often than the delay never deletes. The catalog is copied by every worker at each change. **A topic that only the leader reads**, with under 20 samples per partition. |
+| The clock of replaced records | By their timestamps, an origin that returns empty after more than its retention would lose everything an hour later. **From the detection.** That can double a copy, and would hold a size-limited one for days, so those also end by count. |
+| The limit for peers | A time alone multiplies a copy with a short retention by 25. A count alone never deletes for a dead peer. **Both.** |
+| Compaction for peers | A permanent lag changes every compacted copy. **A lag while a site is unreachable or behind.** |
+
+## Without the Delete ACL
+
+Only the brokers can delete then, and a limit cannot be made to lapse when the workers die. The time limit is exact while a leader runs: brokers expire segments in order,
+so one entry that is younger than the limit, at or before the boundary, protects the rest. Eight `ListOffsets` per partition and round find the lowest such limit.
+One idle partition makes it long for the whole topic, so a size-limited topic also gets an estimated size limit. An exact one needs every deleted byte to be read by the leader.
+Applying the limits only for a few minutes per hour would lower the exposure, but not end it, and would alter every topic twice an hour.
+
+Wrong guesses: that an empty partition constrains nothing (its fence marker is older than every record), and that a temporary value could end in 999 (operators type such values).
+
+## Remaining
+
+- `DeleteRecords` names no topic ID. A leader that is paused between its last look at the catalog and the request could delete from a copy that was deleted and refilled meanwhile. `verify` would show it.
+- The copy of a deleted topic with unlimited retention stays. A deletion cannot be told from a restore to before the topic's creation unless the origin stores it.
+- An excluded topic counts as deleted, so its copy expires after the last known retention even if the origin has raised it since.
+- Digest requests take no relay, so a copy grows while only the direct path to its origin is cut.
+- A round at 90,000 partitions is unmeasured.
+
+## Earlier design: limits on each copy
+
 In a0effeb the leader set a copy's configs to its origin's in every cycle. That deleted 90 of 100 records of an adopted archive,
 all records of a local topic whose republished headers made it look like a copy, and 20-27% of 100-byte records under
 `retention.bytes`. The same code shortened a copy after its origin was recreated, when the copy held the only old records.
 
-## When a limit may fall
+### When a limit may fall
 
 These options were compared by reasoning. Only the last was built (f0e13de).
 
@@ -24,7 +61,7 @@ change to `delete`. A copy that kept its policy now keeps all its limits.
 If an alteration fails and the leader then changes, the previous origin configs are lost. The copy keeps the longer value and
 reports it.
 
-## `retention.bytes`
+### `retention.bytes`
 
 | Option | Outcome |
 |---|---|
@@ -40,7 +77,7 @@ expires records whether or not a local group has read them. Existing copies are 
 
 The [independent check](data-safety-check.md) lost records through this expiry, the coincidence and the measured factor, and changed all three.
 
-## Rejected configs
+### Rejected configs
 
 A policy's message is free text, so the rejected config is found with `validateOnly` requests: one without all optional configs, then one
 per config. The result is kept for 10 minutes. Trials are sequential, so a policy that rejects thousands of topics slows that cycle; this is unmeasured.

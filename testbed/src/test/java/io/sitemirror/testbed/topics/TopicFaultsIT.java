@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.testbed.launcher.Testbed;
 import io.sitemirror.testbed.testing.InjectsFaults;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -33,6 +35,22 @@ class TopicFaultsIT extends ThreeSiteTestBase {
 
         harbor.assertValues("north.expired", 0, "0", "3");
         harbor.waitForLostOffsets("offsets_deleted", "north.expired-0", 1, 2);
+    }
+
+    @Test
+    void copiesDeleteRecordsOnlyAfterTheirOrigin(Testbed testbed) throws Exception {
+        mirrorTopic("purged", "0", "1", "2");
+        east.assertValues("north.purged", 0, "0", "1", "2");
+        Files.writeString(testbed.getConfigFile(), "replication: {deletion-delay: 1s}\n", StandardOpenOption.APPEND);
+
+        north.admin
+                .deleteRecords(Map.of(new TopicPartition("purged", 0), RecordsToDelete.beforeOffset(2)))
+                .all()
+                .get();
+
+        for (SiteClient target : List.of(east, harbor)) {
+            SiteClient.waitUntil(() -> target.assertValues("north.purged", 0, "2"));
+        }
     }
 
     @Test

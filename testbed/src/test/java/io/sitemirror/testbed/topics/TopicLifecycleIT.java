@@ -48,11 +48,11 @@ class TopicLifecycleIT extends ThreeSiteTestBase {
                 .get();
         north.sendValues("extended", 2, "before-discovery");
         north.sendValues("extended", 0, "b");
-        north.setConfig("extended", "retention.ms", "86400001");
+        north.setConfig("extended", "delete.retention.ms", "86400001");
 
         harbor.assertValues("north.extended", 2, "before-discovery");
         harbor.assertValues("north.extended", 0, "a", "b");
-        harbor.waitForConfig("north.extended", "retention.ms", "86400001");
+        harbor.waitForConfig("north.extended", "delete.retention.ms", "86400001");
     }
 
     @Test

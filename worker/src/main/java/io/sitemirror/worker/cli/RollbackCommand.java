@@ -2,6 +2,9 @@ package io.sitemirror.worker.cli;
 
 import io.sitemirror.worker.kafka.KafkaClients;
 import io.sitemirror.worker.migration.Rollback;
+import io.sitemirror.worker.retention.BrokerExpiry;
+import io.sitemirror.worker.topic.TopicCatalog;
+import io.sitemirror.worker.topic.admin.TopicAdmin;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import org.apache.kafka.clients.admin.Admin;
@@ -24,11 +27,10 @@ final class RollbackCommand implements Callable<Integer> {
         LocalSite site = options.loadSite();
         KafkaClients clients = site.createKafkaClients();
         try (Admin admin = clients.createAdmin("rollback")) {
+            TopicCatalog catalog = site.readCatalog();
             Rollback.Report report = Rollback.storeProgress(
-                    admin,
-                    clients,
-                    site.readCatalog(),
-                    origin -> site.config().migration().getConnector(origin, site.name()));
+                    admin, clients, catalog, origin -> site.config().migration().getConnector(origin, site.name()));
+            BrokerExpiry.restoreLimits(new TopicAdmin(admin, clients), catalog);
             output.printReport(report, () -> {
                 output.printLine(
                         "Stored MirrorMaker 2's progress for " + report.storedPartitionCount() + " partitions.");

@@ -53,6 +53,7 @@ final class VerifyCommand implements Callable<Integer> {
         int partitionCount =
                 copies.stream().mapToInt(RemoteTopic::partitionCount).sum();
         return new CopyVerifier(
+                        site.name(),
                         origin,
                         relay,
                         () -> new CompletenessWaiter(workers::fetchStatus, CompletenessWaiter.DEFAULT_TIMEOUT)
@@ -108,10 +109,8 @@ final class VerifyCommand implements Callable<Integer> {
             }
             if (!origin.getReplacedTopics().isEmpty()) {
                 output.printLine(origin.getOrigin()
-                        + ": the origins of these copies were recreated, so it is unknown whether they have all earlier records: "
+                        + ": the origins of these copies were recreated, so their earlier records were not compared: "
                         + Findings.summarizeNames(origin.getReplacedTopics()) + ".");
-                output.printLine(
-                        "  Fix: let groups finish those records at the site with the longest copy. This ends when they expire.");
             }
             if (origin.getError() != null) {
                 output.printLine(origin.getOrigin() + ": incomplete. " + origin.getError());

@@ -19,6 +19,7 @@ import io.sitemirror.worker.position.CheckpointService;
 import io.sitemirror.worker.position.query.PositionsClient;
 import io.sitemirror.worker.progress.MissingCopyTracker;
 import io.sitemirror.worker.progress.ProgressLog;
+import io.sitemirror.worker.retention.RetentionService;
 import io.sitemirror.worker.runtime.DaemonThreads;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.sink.Sink;
@@ -65,6 +66,7 @@ final class Worker {
             GroupMembership membership,
             ObservableValue<TopicCatalog> catalog,
             TopicManager topics,
+            RetentionService retention,
             InternalTopics internalTopics) {}
 
     private record MirrorServices(SourceService source, Sink sink, CheckpointService checkpoints) {}
@@ -105,6 +107,19 @@ final class Worker {
         GroupMembership membership =
                 GroupMembership.start(site, self, config, clients, transport, catalogStore, problems, warmUp);
         register(LinkBudgets.start(site, config, transport, transport.getPacers(), membership, problems));
+        OffsetSyncs offsetSyncs = register(OffsetSyncs.start(config, clients, internalTopics, catalog, problems));
+        offsetSyncs.followLeadership(site, membership);
+        RetentionService retention = register(RetentionService.start(
+                site,
+                config,
+                clients,
+                admin,
+                transport,
+                membership,
+                catalogStore,
+                offsetSyncs,
+                internalTopics,
+                problems));
         TopicManager topics = register(TopicManager.start(
                 site,
                 config,
@@ -115,10 +130,8 @@ final class Worker {
                 catalogStore,
                 new MirrorMakerAdopter(
                         admin, clients, origin -> config.get().migration().getConnector(origin, site)),
-                new PositionsClient(transport, site, List.of(addresses.advertised()))::findUnmatchedTopics,
+                retention::getLimits,
                 problems));
-        OffsetSyncs offsetSyncs = register(OffsetSyncs.start(config, clients, internalTopics, catalog, problems));
-        offsetSyncs.followLeadership(site, membership);
         SharedServices shared = new SharedServices(
                 config,
                 clients,
@@ -128,6 +141,7 @@ final class Worker {
                 membership,
                 catalog,
                 topics,
+                retention,
                 internalTopics);
         MirrorServices mirror = startMirroring(site, shared, catalogStore, offsetSyncs);
         startOperations(localSite, addresses, http, warmUp, mirror, shared);
@@ -236,7 +250,14 @@ final class Worker {
                 shared.internalTopics(),
                 status::collectSiteStatus,
                 problems)));
-        register(new DigestService(site, config, shared.clients(), transport, membership, shared.catalog()))
+        register(new DigestService(
+                        site,
+                        config,
+                        shared.clients(),
+                        transport,
+                        membership,
+                        shared.catalog(),
+                        shared.retention()::describeCopyEnds))
                 .serve(operations);
         http.serve(
                 status,

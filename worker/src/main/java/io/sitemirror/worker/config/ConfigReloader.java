@@ -66,6 +66,14 @@ public final class ConfigReloader {
                 && isSubset(next.flows(), current.flows())
                 && current.sites().keySet().containsAll(next.sites().keySet())
                 && next.topics().overrides().equals(current.topics().overrides())
+                && next.replication()
+                                .deletionDelay()
+                                .compareTo(current.replication().deletionDelay())
+                        >= 0
+                && next.replication()
+                                .peerRetention()
+                                .compareTo(current.replication().peerRetention())
+                        >= 0
                 && next.links().keySet().containsAll(current.links().keySet());
     }
 

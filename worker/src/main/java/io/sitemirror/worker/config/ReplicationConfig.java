@@ -1,5 +1,6 @@
 package io.sitemirror.worker.config;
 
+import java.time.Duration;
 import java.util.List;
 
 /** Settings of the copies. */
@@ -33,7 +34,17 @@ public record ReplicationConfig(
                 description =
                         "Copies records also to brokers whose [timeouts](kafka-settings.md) let a paused worker write a batch twice.",
                 defaultValue = "false")
-        boolean allowUnsafeTimeouts) {
+        boolean allowUnsafeTimeouts,
+
+        @Setting(
+                description = "How long a copy [keeps records](retention.md) after its origin has deleted them.",
+                defaultValue = "1h")
+        Duration deletionDelay,
+
+        @Setting(
+                description = "How much longer it keeps, and does not compact, the records that another site lacks.",
+                defaultValue = "24h")
+        Duration peerRetention) {
     private static final int MAX_SHARDS = 4096;
 
     public ReplicationConfig {

@@ -109,6 +109,7 @@ public final class CopyConfigs {
                 Long.toString(Math.max(MIN_SEGMENT_BYTES, Math.max(getSegmentBytes(expected), maxBatchBytes))));
         expected.keySet()
                 .removeIf(name -> inputs.rejectedNames().contains(name)
+                        && !CopyRetention.NAMES.contains(name)
                         && !inputs.overrides().containsKey(name));
         expected.put(TopicConfig.MAX_MESSAGE_BYTES_CONFIG, Long.toString(limit));
         limitLocalRetention(
@@ -133,7 +134,7 @@ public final class CopyConfigs {
         }
     }
 
-    /** A fence's marker has the broker's time, and so restarts the retention time of its whole segment. */
+    /** Brokers free the disk space of deleted records only with their whole segment. */
     private static void limitSegmentAge(Map<String, String> configs, long retentionMs) {
         long maxSegmentMs = Math.max(retentionMs / 4, MIN_DERIVED_SEGMENT_MS);
         if (maxSegmentMs < getNumber(configs, TopicConfig.SEGMENT_MS_CONFIG, DEFAULT_SEGMENT_MS)) {

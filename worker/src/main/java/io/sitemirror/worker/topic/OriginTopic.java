@@ -15,6 +15,10 @@ public record OriginTopic(String site, String name, Uuid topicId, int partitionC
         return isCompactionPolicy(configs.getOrDefault(TopicConfig.CLEANUP_POLICY_CONFIG, ""));
     }
 
+    public boolean isTiered() {
+        return CopyRetention.isTiered(configs);
+    }
+
     /** Returns the retention time, or {@link Long#MAX_VALUE} if it is unlimited. */
     public long getRetentionMs() {
         return getRetentionLimit(TopicConfig.RETENTION_MS_CONFIG);

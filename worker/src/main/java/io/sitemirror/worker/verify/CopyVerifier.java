@@ -12,6 +12,7 @@ import io.sitemirror.worker.proto.DigestRequest;
 import io.sitemirror.worker.proto.DigestResponse;
 import io.sitemirror.worker.proto.DigestResult;
 import io.sitemirror.worker.topic.AdoptedPrefix;
+import io.sitemirror.worker.topic.CopyRetention;
 import io.sitemirror.worker.topic.RemoteTopic;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -49,6 +50,7 @@ public final class CopyVerifier {
     private final Map<TopicPartition, PartitionComparison> comparisons = new HashMap<>();
     private final RecordHasher hasher = new RecordHasher();
     private final VerificationReport report;
+    private final String site;
     private final Origin origin;
     private final Workers workers;
     private final Consumer<VerificationReport> progressListener;
@@ -56,7 +58,12 @@ public final class CopyVerifier {
     private long pendingBytes;
 
     public CopyVerifier(
-            String originSite, Origin origin, Workers workers, Consumer<VerificationReport> progressListener) {
+            String site,
+            String originSite,
+            Origin origin,
+            Workers workers,
+            Consumer<VerificationReport> progressListener) {
+        this.site = site;
         this.workers = workers;
         this.origin = origin;
         this.progressListener = progressListener;
@@ -139,18 +146,23 @@ public final class CopyVerifier {
         int index = entry.partition().partition();
         AdoptedPrefix prefix = copy.adoptedPrefixes().get(index);
         long adoptedEndOffset = prefix == null ? 0 : prefix.copyEndOffset();
-        boolean knownStart = logStartOffset <= adoptedEndOffset
-                && (prefix != null
-                        || index >= copy.getInitialPartitionCount()
-                        || (!copy.history().lateStart()
-                                && topics.getRule(copy.origin().name()).start().equals(StartPosition.EARLIEST)));
-        long firstOffset = prefix == null ? 0 : prefix.originEnd().offset();
-        return new PartitionComparison(
-                entry.partition(),
-                copy.origin().name(),
-                knownStart ? firstOffset : PartitionComparison.UNKNOWN_OFFSET,
-                adoptedEndOffset,
-                report);
+        boolean prefixDeleted = adoptedEndOffset > 0 && logStartOffset >= adoptedEndOffset;
+        boolean startsAtEarliest = index >= copy.getInitialPartitionCount()
+                || (!copy.history().lateStart()
+                        && topics.getRule(copy.origin().name()).start().equals(StartPosition.EARLIEST));
+        // Only an override or an exclusion lets a copy delete records that its origin retains.
+        boolean deletionAllowed = !copy.exported()
+                || CopyRetention.EXPIRY_NAMES.stream()
+                        .anyMatch(topics.getOverrides(site, copy.origin().name())::containsKey);
+        long firstOffset;
+        if ((prefixDeleted || logStartOffset > adoptedEndOffset) && deletionAllowed) {
+            firstOffset = PartitionComparison.UNKNOWN_OFFSET;
+        } else if (prefix != null && !(prefixDeleted && startsAtEarliest)) {
+            firstOffset = prefix.originEnd().offset();
+        } else {
+            firstOffset = startsAtEarliest ? 0 : PartitionComparison.UNKNOWN_OFFSET;
+        }
+        return new PartitionComparison(entry.partition(), copy.origin().name(), firstOffset, adoptedEndOffset, report);
     }
 
     private PartitionComparison getComparison(TopicPartition partition) {

@@ -31,11 +31,17 @@ import java.util.concurrent.TimeUnit;
  * that the traffic is inside the link's budget.
  */
 public final class DigestService implements AutoCloseable {
-    static final int VERSION = 1;
-    static final int MAX_RANGES_PER_REQUEST = 500;
+    public static final int VERSION = 1;
+    public static final int MAX_RANGES_PER_REQUEST = 500;
 
     private static final Duration TIMEOUT = Duration.ofMinutes(5);
     private static final int MAX_QUEUED_REQUESTS = 16;
+
+    /** Answers for the local copies. */
+    @FunctionalInterface
+    public interface CopyEnds {
+        CompletableFuture<DigestResponse> describeCopyEnds(String peerSite, DigestRequest request);
+    }
 
     private final ThreadPoolExecutor readerThread = new ThreadPoolExecutor(
             0,
@@ -50,6 +56,7 @@ public final class DigestService implements AutoCloseable {
     private final Transport transport;
     private final Membership membership;
     private final ObservableValue<TopicCatalog> catalog;
+    private final CopyEnds copyEnds;
 
     public DigestService(
             String site,
@@ -57,13 +64,15 @@ public final class DigestService implements AutoCloseable {
             KafkaClients clients,
             Transport transport,
             Membership membership,
-            ObservableValue<TopicCatalog> catalog) {
+            ObservableValue<TopicCatalog> catalog,
+            CopyEnds copyEnds) {
         this.site = site;
         this.config = config;
         this.clients = clients;
         this.transport = transport;
         this.membership = membership;
         this.catalog = catalog;
+        this.copyEnds = copyEnds;
     }
 
     /** Returns the origin as a command reaches it: through the worker of {@code site} at {@code address}. */
@@ -112,6 +121,9 @@ public final class DigestService implements AutoCloseable {
         if (request.getVersion() != VERSION || request.getRangesCount() > MAX_RANGES_PER_REQUEST) {
             return refuseRequest("Expected version %d with at most %d ranges, found version %d with %d"
                     .formatted(VERSION, MAX_RANGES_PER_REQUEST, request.getVersion(), request.getRangesCount()));
+        }
+        if (request.getCopyEnds()) {
+            return copyEnds.describeCopyEnds(peerSite, request).thenApply(DigestResponse::toByteArray);
         }
         if (request.getOriginSite().equals(site)) {
             if (!catalog.get().loaded()) {

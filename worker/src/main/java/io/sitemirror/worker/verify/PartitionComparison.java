@@ -13,7 +13,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +42,7 @@ final class PartitionComparison {
     private long confirmedEndOffset;
 
     /** That offset for each earlier topic ID, from which the copy continues if a restore undoes a recreation. */
-    private final Map<Uuid, Long> formerEndOffsets = new HashMap<>();
+    private final Map<String, Long> formerEndOffsets = new HashMap<>();
 
     private long trailingOffsets;
     private boolean pendingRangeCompacted;
@@ -86,8 +85,10 @@ final class PartitionComparison {
         } else if (!header.topicId().equals(lastHeader.topicId())) {
             comparePendingRange.run();
             unmatched.resolveAsDifferences();
-            formerEndOffsets.put(lastHeader.topicId(), confirmedEndOffset);
-            firstOffset = Math.min(header.offset(), formerEndOffsets.getOrDefault(header.topicId(), 0L));
+            formerEndOffsets.put(lastHeader.topicId().toString(), confirmedEndOffset);
+            firstOffset = Math.min(
+                    header.offset(),
+                    formerEndOffsets.getOrDefault(header.topicId().toString(), 0L));
             confirmedEndOffset = firstOffset;
         } else if (header.offset() <= lastHeader.offset() || header.leaderEpoch() < lastHeader.leaderEpoch()) {
             if (!pendingRecords.isEmpty()) {
@@ -176,6 +177,17 @@ final class PartitionComparison {
         pendingRangeCompacted &= pendingRecords.isEmpty();
         pendingRecords.clear();
         pendingEpochs.clear();
+        if (!sameTopic && lastHeader != null && requiredEndOffset > 0) {
+            compareRemainingTopic(result.getTopicId());
+        }
+    }
+
+    /** The copy ends with a former topic's records, so it lacks all further ones of {@code originTopicId}. */
+    private void compareRemainingTopic(String originTopicId) {
+        lastHeader = null;
+        firstOffset = formerEndOffsets.getOrDefault(originTopicId, 0L);
+        confirmedEndOffset = firstOffset;
+        partSize = MIN_PART_SIZE;
     }
 
     /** Returns whether the last response has left a part of the range. */

@@ -51,7 +51,7 @@ public final class VerificationReport {
     }
 
     public boolean isVerified() {
-        return error == null && !behind && differenceCount == 0 && replacedTopics.isEmpty();
+        return error == null && !behind && differenceCount == 0;
     }
 
     /** Returns whether the workers did not confirm that all copies exist and are complete until the command's start. */
@@ -69,7 +69,7 @@ public final class VerificationReport {
         return error;
     }
 
-    /** Returns the copies with records of an earlier incarnation of their origin, whose last records they may lack. */
+    /** Returns the copies with records of an earlier incarnation of their origin, which can no longer be compared. */
     public List<String> getReplacedTopics() {
         return List.copyOf(replacedTopics);
     }

@@ -11,6 +11,7 @@ import io.sitemirror.worker.kafka.fetch.BrokerRangeReader;
 import io.sitemirror.worker.kafka.fetch.RangeReader;
 import io.sitemirror.worker.testing.TestConfigs;
 import io.sitemirror.worker.topic.TopicCatalog;
+import io.sitemirror.worker.topic.admin.TopicAdmin;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -122,6 +123,10 @@ class MigrationIT {
         DocumentedAcls.grantRows(east, List.of("Topic | `mm2-offsets.north.internal` | Literal | Write"));
 
         assertThat(sites.prepareRollback()).as(sites.readLog("rollback")).isZero();
+        await().untilAsserted(() -> assertThat(new TopicAdmin(east, clients)
+                        .describeConfigs(List.of("north.orders"), (name, failure) -> {})
+                        .get("north.orders"))
+                .containsEntry("retention.ms", "604800000"));
 
         Map<String, String> valuesByKey = new HashMap<>();
         try (RangeReader reader = new BrokerRangeReader(clients, IsolationLevel.READ_COMMITTED)) {

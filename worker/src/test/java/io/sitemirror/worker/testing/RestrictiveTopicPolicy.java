@@ -1,5 +1,6 @@
 package io.sitemirror.worker.testing;
 
+import java.time.Duration;
 import java.util.Map;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.server.policy.CreateTopicPolicy;
@@ -12,7 +13,9 @@ public final class RestrictiveTopicPolicy implements CreateTopicPolicy {
         if (request.topic().contains("policy")
                 && (Long.parseLong(configs.getOrDefault("segment.bytes", "1073741824")) < 50 << 20
                         || Long.parseLong(configs.getOrDefault("max.message.bytes", "0")) > 8 << 20
-                        || "-1".equals(configs.get("retention.ms")))) {
+                        || "-1".equals(configs.get("retention.ms"))
+                        || Long.parseLong(configs.getOrDefault("retention.ms", "0"))
+                                > Duration.ofDays(30).toMillis())) {
             throw new PolicyViolationException("The topic violates the policy");
         }
     }

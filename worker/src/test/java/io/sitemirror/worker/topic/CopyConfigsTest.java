@@ -1,15 +1,20 @@
 package io.sitemirror.worker.topic;
 
-import static io.sitemirror.testing.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CopyConfigsTest {
+    private static final String TRIMMED = "7310000000000000";
+    private static final Map<String, String> HOUR = Map.of("retention.ms", "3600000");
     private static final Map<String, String> TIERED_CONFIGS = Map.of(
             "remote.storage.enable",
             "true",
@@ -35,12 +40,15 @@ class CopyConfigsTest {
                 .containsEntry("retention.ms", "86400000")
                 .containsEntry("local.retention.ms", "-2")
                 .containsEntry("local.retention.bytes", "-2");
-        assertThat(followOrigin(TIERED_CONFIGS, TIERED_CONFIGS, Map.of())).containsAllEntriesOf(TIERED_CONFIGS);
+        assertThat(followOrigin(TIERED_CONFIGS, TIERED_CONFIGS, Map.of()))
+                .containsEntry("remote.storage.enable", "true")
+                .containsEntry("local.retention.ms", "172800000")
+                .containsEntry("local.retention.bytes", "-1");
     }
 
     @Test
     void limitsTheLocalRetentionAfterTheOriginDisablesTiering() {
-        assertThat(followOrigin(TIERED_CONFIGS, Map.of("retention.ms", "86400000"), Map.of()))
+        assertThat(followOrigin(TIERED_CONFIGS, Map.of("retention.ms", "5"), Map.of("retention.ms", "86400000")))
                 .containsEntry("retention.ms", "86400000")
                 .containsEntry("local.retention.ms", "-2");
     }
@@ -52,90 +60,182 @@ class CopyConfigsTest {
                 .containsEntry("retention.ms", "-1");
     }
 
-    @Test
-    void recognizesTheSizeLimitThatThePreviousReleaseDerived() {
-        Map<String, String> originConfigs = Map.of("retention.bytes", "1000000000", "segment.bytes", "2000000");
-        CopyRetention retention = new CopyRetention(new CopyInputs(
+    @ParameterizedTest
+    @ValueSource(strings = {"delete", "compact,delete"})
+    void brokersExpireNoRecordOfANewCopy(String cleanupPolicy) {
+        assertThat(deriveNewConfigs(
+                        Map.of("cleanup.policy", cleanupPolicy, "retention.ms", "45000", "retention.bytes", "1000")))
+                .containsEntry("cleanup.policy", cleanupPolicy)
+                .containsEntry("retention.ms", TRIMMED)
+                .containsEntry("retention.bytes", TRIMMED);
+        assertThat(deriveNewConfigs(Map.of("cleanup.policy", cleanupPolicy, "retention.ms", "-1")))
+                .containsEntry("retention.ms", "-1")
+                .containsEntry("retention.bytes", "-1");
+    }
+
+    /** The values are those of 023d4171 with and without a timestamp margin or a bound, and that of a6ff76c. */
+    @ParameterizedTest
+    @CsvSource({"864000000, 1397935505", "864600000, 8300435505", "604800000, 8032000049", "863999999, 1000000000"})
+    void replacesTheLimitsThatAnEarlierReleaseDerived(String retentionMs, String retentionBytes) {
+        Map<String, String> originConfigs =
+                Map.of("retention.ms", "864000000", "retention.bytes", "1000000000", "segment.bytes", "2000000");
+        CopyRetention retention = new CopyRetention(createInputs(
+                Map.of("retention.ms", retentionMs, "retention.bytes", retentionBytes),
                 createOrigin(originConfigs),
-                Map.of("retention.bytes", "8032000049"),
-                originConfigs,
-                Map.of(),
-                Map.of(),
-                new RecordGrowth(1_000, 1.05),
-                0,
-                false,
-                CopyInputs.Compaction.NORMAL,
-                CopyInputs.Bound.UNCHANGED,
-                Set.of()));
+                createOrigin(originConfigs),
+                Map.of()));
+
         assertThat(retention.getKeptLimits()).isEmpty();
-        assertThat(retention.toConfigs()).containsEntry("retention.bytes", "1397935505");
+        assertThat(retention.toConfigs())
+                .containsEntry("retention.ms", TRIMMED)
+                .containsEntry("retention.bytes", TRIMMED);
     }
 
-    /** The last measurement saw records of 1,000 bytes. The origin then fills its limit with records of 50. */
-    @Test
-    void sizeLimitCoversABurstOfSmallRecordsBeforeTheNextMeasurement() {
-        Map<String, String> originConfigs = Map.of("retention.bytes", "1000000000", "segment.bytes", "2000000");
-        CopyRetention retention = new CopyRetention(new CopyInputs(
-                createOrigin(originConfigs),
-                Map.of(),
-                Map.of(),
-                Map.of(),
-                Map.of(),
-                new RecordGrowth(1_049, 1.049),
-                0,
-                false,
-                CopyInputs.Compaction.NORMAL,
-                CopyInputs.Bound.UNCHANGED,
-                Set.of()));
+    /** A leader of 023d4171 stores the value that it finds on the copy as a kept limit. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 2_592_000_000L})
+    void keptRetentionSurvivesALeaderOfAnEarlierRelease(long keptMs) {
+        OriginTopic origin = createOrigin(HOUR);
+        Map<String, String> configs = new CopyRetention(createInputs(
+                        Map.of("retention.ms", Long.toString(Math.max(keptMs, 3_600_000))), origin, origin, Map.of()))
+                .toConfigs();
+        Map<String, Long> storedLimits = Map.of("retention.ms", Long.parseLong(configs.get("retention.ms")));
 
-        expectFailure(
-                "size-limit-ignores-recompression",
-                "size limit",
-                () -> assertThat(Long.parseLong(retention.toConfigs().get("retention.bytes")))
-                        .as("size limit")
-                        .isGreaterThanOrEqualTo(1_000_000_000L / 50 * (50 + 49)));
+        assertThat(new CopyRetention(createInputs(configs, origin, origin, storedLimits)).getKeptLimits())
+                .isEqualTo(keptMs == 0 ? Map.of() : Map.of("retention.ms", keptMs));
+        assertThat(TrimPolicy.derivePolicy(origin, Map.of(), storedLimits))
+                .isEqualTo(new TrimPolicy(keptMs, Math.max(keptMs, 3_600_000), false));
     }
 
     @Test
-    void copyWithARetentionMarginFollowsItsOrigin() {
-        Map<String, String> hour = Map.of("retention.ms", "3600000");
-        Map<String, String> configs = updateCopy(deriveNewConfigs(hour), hour, hour, Map.of(), true);
-        assertThat(configs).containsEntry("retention.ms", "4200000");
+    void recordsOfAFormerTopicKeepItsRetention() {
+        OriginTopic recreated = new OriginTopic("north", "orders", new Uuid(2, 2), 1, Map.of("retention.ms", "1000"));
+        CopyRetention retention =
+                new CopyRetention(createInputs(deriveNewConfigs(HOUR), createOrigin(HOUR), recreated, Map.of()));
 
-        assertThat(updateCopy(configs, hour, Map.of("retention.ms", "60000"), Map.of(), true))
-                .containsEntry("retention.ms", "660000");
-        assertThat(updateCopy(configs, hour, Map.of("retention.ms", "-1"), Map.of(), true))
-                .containsEntry("retention.ms", "-1");
-        assertThat(updateCopy(configs, hour, hour, Map.of("retention.ms", "5"), true))
-                .containsEntry("retention.ms", "5");
+        assertThat(TrimPolicy.derivePolicy(recreated, Map.of(), retention.getKeptLimits()))
+                .isEqualTo(new TrimPolicy(3_600_000, 3_600_000, false));
+    }
+
+    @Test
+    void temporaryLimitsAreNeverKept() {
+        Map<String, String> originConfigs = Map.of(
+                "cleanup.policy",
+                "compact,delete",
+                "retention.ms",
+                "1000",
+                "retention.bytes",
+                "1000",
+                "min.compaction.lag.ms",
+                "0");
+        OriginTopic origin = createOrigin(originConfigs);
+        Map<String, String> limited = CopyConfigs.computeExpected(createInputs(
+                deriveNewConfigs(originConfigs), origin, new CopyLimits(100_000, 200_000, 300_000), false, Set.of()));
+        assertThat(limited)
+                .containsEntry("retention.ms", "107317")
+                .containsEntry("retention.bytes", "207317")
+                .containsEntry("min.compaction.lag.ms", "307317");
+
+        assertThat(CopyConfigs.computeExpected(createInputs(limited, origin, origin, Map.of())))
+                .isEqualTo(deriveNewConfigs(originConfigs));
+    }
+
+    @Test
+    void postponedCompactionStaysWithinTheMaximumLag() {
+        Map<String, String> originConfigs = Map.of("cleanup.policy", "compact", "max.compaction.lag.ms", "60000");
+
+        assertThat(CopyConfigs.computeExpected(createInputs(
+                        deriveNewConfigs(originConfigs),
+                        createOrigin(originConfigs),
+                        new CopyLimits(0, 0, 86_400_000),
+                        false,
+                        Set.of())))
+                .containsEntry("min.compaction.lag.ms", "57317");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 3600000", "true, 4200000"})
+    void copyHasItsOriginsRetentionIfTheBrokersRejectALongerOne(boolean hasRetentionMargin, String expectedMs) {
+        CopyRetention retention = new CopyRetention(
+                createInputs(HOUR, createOrigin(HOUR), CopyLimits.NONE, hasRetentionMargin, Set.of("retention.ms")));
+
+        assertThat(retention.toConfigs()).containsEntry("retention.ms", expectedMs);
+        assertThat(retention.getEnforcedNames()).containsExactly("retention.ms");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "retention.ms, 60000, 0",
+        "retention.ms, 3600000,",
+        "retention.ms, -1,",
+        "retention.bytes, 500, 0",
+        "retention.bytes, -1, 3600000",
+        "cleanup.policy, compact,"
+    })
+    void overrideThatRetainsMoreStopsTheDeletionWithTheOrigin(String name, String value, Long expectedMinAgeMs) {
+        OriginTopic origin = createOrigin(Map.of("retention.ms", "3600000", "retention.bytes", "1000"));
+
+        assertThat(Optional.ofNullable(TrimPolicy.derivePolicy(origin, Map.of(name, value), Map.of()))
+                        .map(TrimPolicy::minAgeMs))
+                .isEqualTo(Optional.ofNullable(expectedMinAgeMs));
     }
 
     /** Returns the effective configs of a copy after its origin's have changed. */
     private static Map<String, String> followOrigin(
             Map<String, String> previousConfigs, Map<String, String> originConfigs, Map<String, String> overrides) {
-        return updateCopy(deriveNewConfigs(previousConfigs), previousConfigs, originConfigs, overrides, false);
-    }
-
-    private static Map<String, String> updateCopy(
-            Map<String, String> currentConfigs,
-            Map<String, String> previousConfigs,
-            Map<String, String> originConfigs,
-            Map<String, String> overrides,
-            boolean hasRetentionMargin) {
-        Map<String, String> configs = new HashMap<>(currentConfigs);
+        Map<String, String> configs = new HashMap<>(deriveNewConfigs(previousConfigs));
         configs.putAll(CopyConfigs.computeExpected(new CopyInputs(
                 createOrigin(originConfigs),
                 configs,
-                previousConfigs,
+                false,
+                createOrigin(previousConfigs),
                 Map.of(),
                 overrides,
-                RecordGrowth.UNKNOWN,
+                CopyLimits.NONE,
+                0,
+                false,
+                CopyInputs.Compaction.NORMAL,
+                Set.of())));
+        return configs;
+    }
+
+    private static CopyInputs createInputs(
+            Map<String, String> currentConfigs,
+            OriginTopic previous,
+            OriginTopic origin,
+            Map<String, Long> keptLimits) {
+        return new CopyInputs(
+                origin,
+                currentConfigs,
+                false,
+                previous,
+                keptLimits,
+                Map.of(),
+                CopyLimits.NONE,
+                0,
+                false,
+                CopyInputs.Compaction.NORMAL,
+                Set.of());
+    }
+
+    private static CopyInputs createInputs(
+            Map<String, String> currentConfigs,
+            OriginTopic origin,
+            CopyLimits limits,
+            boolean hasRetentionMargin,
+            Set<String> rejectedNames) {
+        return new CopyInputs(
+                origin,
+                currentConfigs,
+                false,
+                origin,
+                Map.of(),
+                Map.of(),
+                limits,
                 0,
                 hasRetentionMargin,
                 CopyInputs.Compaction.NORMAL,
-                CopyInputs.Bound.UNCHANGED,
-                Set.of())));
-        return configs;
+                rejectedNames);
     }
 
     private static Map<String, String> deriveNewConfigs(Map<String, String> originConfigs) {

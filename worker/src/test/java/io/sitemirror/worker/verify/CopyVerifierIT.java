@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.kafka.KafkaClients;
 import io.sitemirror.worker.kafka.fetch.BrokerRangeReader;
 import io.sitemirror.worker.testing.EmbeddedKafka;
@@ -272,14 +273,37 @@ class CopyVerifierIT {
     }
 
     @Test
-    void doesNotConfirmTheCopyOfARecreatedOrigin() throws Exception {
+    void copyOfARecreatedOriginNeedsOnlyTheNewRecords() throws Exception {
         copyRecords("value", 0, 1);
         topicId = Uuid.randomUuid();
+        assertThat(verifyCopy("delete").getDifferenceCount()).isEqualTo(5);
 
+        copyRecords("value", 0, 1, 2, 3, 4);
         VerificationReport report = verifyCopy("delete");
 
-        assertThat(report.isVerified()).isFalse();
+        assertThat(report.isVerified()).isTrue();
+        assertThat(report.getUncomparableRecords()).isEqualTo(2);
         assertThat(report.getReplacedTopics()).containsExactly(copy.topic());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 5})
+    void namesRecordsThatOnlyTheCopyHasDeletedUnlessAnOverrideAllowsIt(int deletedCount) throws Exception {
+        copyRecords("value", 0, 1, 2, 3, 4);
+        admin.deleteRecords(Map.of(copy, RecordsToDelete.beforeOffset(deletedCount)))
+                .all()
+                .get();
+        assertThat(listCauses("delete")).hasSize(deletedCount).contains("origin offset 0 is missing from the copy");
+
+        OriginTopic origin = new OriginTopic("east", topic, topicId, 1, Map.of());
+        MirrorConfig config = TestConfigs.createThreeSites(
+                "topics: {overrides: [{pattern: '.*', sites: [harbor], configs: {retention.ms: 1}}]}");
+        for (String site : List.of("harbor", "north")) {
+            assertThat(new CopyVerifier(site, "east", createOrigin(clients, origin), () -> true, progress -> {})
+                            .verifyCopies(clients, config.topics(), List.of(createCopy(origin)))
+                            .isVerified())
+                    .isEqualTo(site.equals("harbor"));
+        }
     }
 
     @Test
@@ -432,7 +456,7 @@ class CopyVerifierIT {
     private static VerificationReport verifyAgainst(
             KafkaClients clients, RemoteTopic copy, CopyVerifier.Origin origin, CopyVerifier.Workers workers)
             throws InterruptedException {
-        return new CopyVerifier("east", origin, workers, progress -> {})
+        return new CopyVerifier("harbor", "east", origin, workers, progress -> {})
                 .verifyCopies(clients, TestConfigs.createThreeSites("").topics(), List.of(copy));
     }
 }

@@ -200,6 +200,10 @@ public final class BrokerRangeReader implements RangeReader {
             if (batch.baseOffset() >= endOffset) {
                 return false;
             }
+            if (!handler.acceptsBatch(partition, batch)) {
+                nextOffset = batch.lastOffset() + 1;
+                return true;
+            }
             try (RecordIterator records = batch.records().get()) {
                 for (LogRecord record = records.readNext(); record != null; record = records.readNext()) {
                     advanceToOffset(record.offset());

@@ -15,6 +15,11 @@ public interface RangeReader extends AutoCloseable {
         /** Returns whether to read further records of {@code partition}. */
         boolean handleRecord(TopicPartition partition, LogRecord record);
 
+        /** Returns whether to decode the records of {@code batch}. */
+        default boolean acceptsBatch(TopicPartition partition, LogBatch batch) {
+            return true;
+        }
+
         /** Reports that compaction has removed offsets before the next record. Aborted batches can hide that. */
         default void handleCompactedOffsets(TopicPartition partition) {}
     }

@@ -12,12 +12,15 @@ import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.offsetsync.OriginHistories;
 import io.sitemirror.worker.offsetsync.SyncRecorder;
 import io.sitemirror.worker.offsetsync.log.EpochMonitor;
+import io.sitemirror.worker.offsetsync.map.CopyId;
+import io.sitemirror.worker.offsetsync.map.OffsetMap;
 import io.sitemirror.worker.offsetsync.search.HeaderCache;
 import io.sitemirror.worker.offsetsync.search.RecentRanges;
 import io.sitemirror.worker.offsetsync.store.BatchingSyncRecorder;
 import io.sitemirror.worker.offsetsync.store.BrokerSyncTopic;
 import io.sitemirror.worker.offsetsync.store.HistoryAssigner;
 import io.sitemirror.worker.offsetsync.store.SyncStore;
+import io.sitemirror.worker.offsetsync.store.SyncTopic;
 import io.sitemirror.worker.offsetsync.translation.SiteTranslator;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.runtime.Scheduler;
@@ -25,6 +28,7 @@ import io.sitemirror.worker.runtime.ThreadPriority;
 import io.sitemirror.worker.status.ProblemRegistry;
 import io.sitemirror.worker.topic.TopicCatalog;
 import io.sitemirror.worker.topic.admin.InternalTopics;
+import java.util.concurrent.CompletableFuture;
 
 /** A worker's offset syncs: one store and index, shared by its sinks and translators. Thread-safe. */
 public final class OffsetSyncs implements AutoCloseable {
@@ -117,6 +121,21 @@ public final class OffsetSyncs implements AutoCloseable {
                 problems);
         translator.startPreloading();
         return translator;
+    }
+
+    /** Completes once {@link #getMap} has the stored map of every copy. */
+    public CompletableFuture<Void> loadMaps() {
+        CompletableFuture<?>[] shards = new CompletableFuture<?>[SyncTopic.PARTITION_COUNT];
+        for (int shard = 0; shard < shards.length; shard++) {
+            CompletableFuture<Boolean> loaded = new CompletableFuture<>();
+            store.runWhenLoaded(shard, Runnable::run, () -> loaded.complete(true), () -> {});
+            shards[shard] = loaded;
+        }
+        return CompletableFuture.allOf(shards);
+    }
+
+    public OffsetMap getMap(CopyId copy) {
+        return store.getIndex().getMap(copy);
     }
 
     /** Writes the syncs of the recorders that were closed before, and stops. */

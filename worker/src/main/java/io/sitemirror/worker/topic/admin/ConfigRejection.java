@@ -1,11 +1,13 @@
 package io.sitemirror.worker.topic.admin;
 
+import io.sitemirror.worker.topic.CopyRetention;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
@@ -15,7 +17,7 @@ import org.apache.kafka.common.errors.PolicyViolationException;
 /**
  * The configs because of which a cluster rejects a request for one topic.
  *
- * @param optionalNames the request succeeds without these, which only tune storage
+ * @param optionalNames the request succeeds without these, which only tune storage or are limits that workers can lower
  * @param requiredNames the request succeeds without any one of these, which the topic needs
  */
 public record ConfigRejection(Set<String> optionalNames, Set<String> requiredNames) {
@@ -48,7 +50,12 @@ public record ConfigRejection(Set<String> optionalNames, Set<String> requiredNam
     /** Finds the rejected configs by trial, because a policy's message is free text. No override is optional. */
     public static ConfigRejection findCause(
             Map<String, String> configs, Set<String> overriddenNames, Validator validator) {
-        List<String> candidates = OPTIONAL_NAMES.stream()
+        List<String> candidates = Stream.concat(
+                        OPTIONAL_NAMES.stream(),
+                        new TreeMap<>(configs)
+                                .entrySet().stream()
+                                        .filter(entry -> CopyRetention.isRaisedLimit(entry.getKey(), entry.getValue()))
+                                        .map(Map.Entry::getKey))
                 .filter(name -> configs.containsKey(name) && !overriddenNames.contains(name))
                 .toList();
         Set<String> omittedNames = new TreeSet<>(candidates);

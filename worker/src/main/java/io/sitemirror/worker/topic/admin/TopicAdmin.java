@@ -28,6 +28,7 @@ import org.apache.kafka.clients.admin.AlterConfigsOptions;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.CreateTopicsOptions;
 import org.apache.kafka.clients.admin.CreateTopicsResult;
+import org.apache.kafka.clients.admin.DeleteRecordsOptions;
 import org.apache.kafka.clients.admin.DescribeConfigsOptions;
 import org.apache.kafka.clients.admin.DescribeLogDirsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
@@ -35,6 +36,7 @@ import org.apache.kafka.clients.admin.ListOffsetsResult;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
@@ -57,7 +59,7 @@ public final class TopicAdmin {
     private static final int MAX_TOPICS_PER_REQUEST = 300;
     static final int DESCRIBE_TIMEOUT_MS = 5_000;
 
-    /** A smaller log may consist of markers, and is far below any size limit of a copy. */
+    /** A smaller log may consist of markers. */
     private static final int MIN_MEASURED_LOG_BYTES = 256 << 10;
 
     private final Admin admin;
@@ -255,27 +257,8 @@ public final class TopicAdmin {
                 new ListOffsetsOptions().timeoutMs(DESCRIBE_TIMEOUT_MS));
     }
 
-    /** Returns the offset of each partition's first record, if that has a timestamp before {@code maxTimestamp}. */
-    public Map<TopicPartition, Long> findOldFirstRecords(Collection<TopicPartition> partitions, long maxTimestamp) {
-        Map<TopicPartition, Long> startOffsets = listOffsets(partitions, partition -> OffsetSpec.earliest());
-        Map<TopicPartition, RangeReader.OffsetRange> ranges = new HashMap<>();
-        listOffsets(partitions, partition -> OffsetSpec.latest())
-                .forEach((partition, endOffset) -> ranges.put(
-                        partition, new RangeReader.OffsetRange(startOffsets.getOrDefault(partition, 0L), endOffset)));
-        Map<TopicPartition, Long> offsets = new HashMap<>();
-        try (RangeReader reader = new BrokerRangeReader(clients, IsolationLevel.READ_UNCOMMITTED)) {
-            reader.readRanges(ranges, (partition, record) -> {
-                if (record.timestamp() < maxTimestamp) {
-                    offsets.put(partition, record.offset());
-                }
-                return false;
-            });
-        }
-        return offsets;
-    }
-
-    /** Returns each topic's stored bytes per offset by partition index. A small partition is absent or has 0. */
-    public Map<String, List<Long>> measureRecordSizes(Set<String> names) {
+    /** Returns the size on local disks of the largest replica of each partition of the topics {@code names}. */
+    public Map<TopicPartition, Long> measureLogSizes(Set<String> names) {
         List<Integer> brokerIds = getResult(admin.describeCluster().nodes()).stream()
                 .map(Node::id)
                 .toList();
@@ -289,8 +272,16 @@ public final class TopicAdmin {
                 .filter(replica -> names.contains(replica.getKey().topic()))
                 .forEach(replica ->
                         logSizes.merge(replica.getKey(), replica.getValue().size(), Math::max));
+        return logSizes;
+    }
+
+    /** Returns each topic's stored bytes per offset by partition index. A small partition is absent or has 0. */
+    public Map<String, List<Long>> measureRecordSizes(Set<String> names) {
+        Map<TopicPartition, Long> logSizes = measureLogSizes(names);
         logSizes.values().removeIf(size -> size < MIN_MEASURED_LOG_BYTES);
-        Map<TopicPartition, Long> startOffsets = listOffsets(logSizes.keySet(), partition -> OffsetSpec.earliest());
+        // The sizes omit the segments in tiered storage, so the offsets must too.
+        Map<TopicPartition, Long> startOffsets =
+                listOffsets(logSizes.keySet(), partition -> OffsetSpec.earliestLocal());
         Map<String, List<Long>> recordSizes = new HashMap<>();
         listOffsets(logSizes.keySet(), partition -> OffsetSpec.latest()).forEach((partition, endOffset) -> {
             long offsetCount = endOffset - startOffsets.getOrDefault(partition, 0L);
@@ -320,11 +311,39 @@ public final class TopicAdmin {
                 .orElse(1);
     }
 
-    public UnreadRecordScanner createUnreadRecordScanner() {
-        return new UnreadRecordScanner(admin, this, clients);
+    /** Looks up one offset of each partition in {@code specs}, and omits those whose lookup fails. */
+    public Map<TopicPartition, Long> findOffsets(
+            Map<TopicPartition, OffsetSpec> specs, BiConsumer<TopicPartition, KafkaException> onFailure) {
+        return sendInBatches(specs.keySet(), onFailure, batch -> {
+            ListOffsetsResult result = admin.listOffsets(
+                    batch.stream().collect(Collectors.toMap(partition -> partition, specs::get)),
+                    new ListOffsetsOptions().timeoutMs(DESCRIBE_TIMEOUT_MS));
+            return batch.stream()
+                    .collect(Collectors.toMap(
+                            partition -> partition,
+                            partition -> result.partitionResult(partition)
+                                    .thenApply(ListOffsetsResult.ListOffsetsResultInfo::offset)));
+        });
     }
 
-    Map<TopicPartition, Long> listOffsets(
+    /** Deletes the records below {@code endOffsets}, and returns the partitions for which that succeeded. */
+    public Set<TopicPartition> deleteRecords(
+            Map<TopicPartition, Long> endOffsets, BiConsumer<TopicPartition, KafkaException> onFailure) {
+        return sendInBatches(
+                        endOffsets.keySet(),
+                        onFailure,
+                        batch -> admin.deleteRecords(
+                                        batch.stream()
+                                                .collect(Collectors.toMap(
+                                                        partition -> partition,
+                                                        partition -> RecordsToDelete.beforeOffset(
+                                                                endOffsets.getOrDefault(partition, 0L)))),
+                                        new DeleteRecordsOptions().timeoutMs(DESCRIBE_TIMEOUT_MS))
+                                .lowWatermarks())
+                .keySet();
+    }
+
+    private Map<TopicPartition, Long> listOffsets(
             Collection<TopicPartition> partitions, Function<TopicPartition, OffsetSpec> getSpec) {
         Map<TopicPartition, Long> offsets = new HashMap<>();
         getResult(admin.listOffsets(
@@ -335,12 +354,12 @@ public final class TopicAdmin {
         return offsets;
     }
 
-    private static <T> Map<String, T> sendInBatches(
-            Collection<String> names,
-            BiConsumer<String, KafkaException> onFailure,
-            Function<List<String>, Map<String, KafkaFuture<T>>> sendRequest) {
-        List<String> allNames = List.copyOf(names);
-        Map<String, T> results = new HashMap<>();
+    private static <K, T> Map<K, T> sendInBatches(
+            Collection<K> names,
+            BiConsumer<K, KafkaException> onFailure,
+            Function<List<K>, Map<K, KafkaFuture<T>>> sendRequest) {
+        List<K> allNames = List.copyOf(names);
+        Map<K, T> results = new HashMap<>();
         for (int start = 0; start < allNames.size(); start += MAX_TOPICS_PER_REQUEST) {
             sendRequest
                     .apply(allNames.subList(start, Math.min(allNames.size(), start + MAX_TOPICS_PER_REQUEST)))

@@ -4,11 +4,9 @@ import io.sitemirror.worker.topic.CopyConfigs;
 import io.sitemirror.worker.topic.CopyInputs;
 import io.sitemirror.worker.topic.CopyRetention;
 import io.sitemirror.worker.topic.OriginTopic;
-import io.sitemirror.worker.topic.RecordGrowth;
 import io.sitemirror.worker.topic.admin.ConfigRejection;
 import io.sitemirror.worker.topic.admin.Durability;
 import io.sitemirror.worker.topic.catalog.CatalogEntry.KeptLimits;
-import io.sitemirror.worker.topic.export.SiteExports;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -20,7 +18,6 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.ApiException;
-import org.jspecify.annotations.Nullable;
 
 /** Collects each copy's {@link CopyInputs}, and creates or alters the topic with the resulting configs. */
 final class CopyConfigurator {
@@ -37,19 +34,14 @@ final class CopyConfigurator {
     private final TopicConfigCache configCache;
     private final RejectedConfigs rejectedConfigs;
     private final CompactionSuspensions suspensions;
-    private final UnreadRecordGuard unreadRecords;
     private final CopyProblems copyProblems;
-    private final RecordSizeSampler recordSizes;
-    private Map<String, SiteExports> exports = Map.of();
 
     CopyConfigurator(ReconcilerContext context) {
         this.context = context;
         configCache = new TopicConfigCache(context);
         rejectedConfigs = new RejectedConfigs(context);
         suspensions = new CompactionSuspensions(context);
-        unreadRecords = new UnreadRecordGuard(context);
         copyProblems = new CopyProblems(context);
-        recordSizes = new RecordSizeSampler(context);
     }
 
     /** Creates a copy of each of {@code origins}, which is keyed by the copy's name. */
@@ -62,7 +54,10 @@ final class CopyConfigurator {
                 durability.defineTopic(
                         name,
                         origin.partitionCount(),
-                        deriveConfigs(name, origin, Map.of(), Map.of(), Map.of())
+                        deriveConfigs(
+                                        name,
+                                        CopyInputs.forNewCopy(
+                                                origin, getOverrides(origin), rejectedConfigs.getOmittedNames(name)))
                                 .configs())));
         Map<String, CreatedCopy> copies = new HashMap<>();
         context.admin()
@@ -86,8 +81,7 @@ final class CopyConfigurator {
     }
 
     /** Returns {@code max.message.bytes} of each copy that has the expected configs afterwards. */
-    Map<String, Integer> updateConfigs(Map<String, ExistingCopy> copies, Map<String, SiteExports> newExports) {
-        exports = newExports;
+    Map<String, Integer> updateConfigs(Map<String, ExistingCopy> copies) {
         refreshInputs(copies);
         Map<String, Integer> messageLimits = new HashMap<>();
         Map<String, Map<String, String>> changes = new HashMap<>();
@@ -96,14 +90,12 @@ final class CopyConfigurator {
             Map<String, String> current = configCache.getConfigs(name);
             if (!current.isEmpty()) {
                 Map<String, Long> storedLimits = context.store().getState().getKeptLimits(name, copy.topicId());
-                Derivation derivation =
-                        deriveConfigs(name, copy.origin(), current, findPreviousConfigs(copy), storedLimits);
+                Derivation derivation = deriveConfigs(name, collectInputs(name, copy, current, storedLimits));
                 Map<String, Long> keptLimits = derivation.retention().getKeptLimits();
                 if (!keptLimits.equals(storedLimits)) {
                     changedLimits.add(new KeptLimits(name, copy.topicId(), keptLimits));
                 }
-                copyProblems.reportRetention(
-                        name, derivation.retention(), derivation.configs(), unreadRecords.findSuspensionCause(name));
+                copyProblems.reportRetention(name, derivation.retention());
                 messageLimits.put(name, CopyConfigs.getMaxMessageBytes(derivation.configs()));
                 if (!current.entrySet().containsAll(derivation.configs().entrySet())) {
                     changes.put(name, selectChanges(current, derivation.configs()));
@@ -135,53 +127,37 @@ final class CopyConfigurator {
     private void refreshInputs(Map<String, ExistingCopy> copies) {
         rejectedConfigs.expireRejections();
         derivations.keySet().retainAll(copies.keySet());
-        Map<String, Long> boundsMs = new HashMap<>();
-        derivations.forEach((name, derivation) ->
-                derivation.retention().findBoundMs().ifPresent(boundMs -> boundsMs.put(name, boundMs)));
-        unreadRecords.scanCopies(boundsMs);
         Map<String, Uuid> topicIds = new HashMap<>();
-        Map<String, OriginTopic> origins = new HashMap<>();
         copies.forEach((name, copy) -> {
             topicIds.put(name, copy.topicId());
             if (copy.storedOrigin() != null && !copy.storedOrigin().equals(copy.origin())) {
                 followedOrigins.putIfAbsent(copy.topicId(), copy.storedOrigin());
             }
-            origins.put(name, copy.origin());
         });
         configCache.refreshConfigs(topicIds);
-        recordSizes.refreshSizes(origins);
-        unreadRecords.applyExports(origins, exports);
     }
 
-    private @Nullable Map<String, String> findPreviousConfigs(ExistingCopy copy) {
-        if (copy.empty()) {
-            return Map.of();
-        }
-        OriginTopic previous =
-                followedOrigins.containsKey(copy.topicId()) ? followedOrigins.get(copy.topicId()) : copy.storedOrigin();
-        return previous != null && previous.topicId().equals(copy.origin().topicId()) ? previous.configs() : null;
-    }
-
-    private Derivation deriveConfigs(
-            String name,
-            OriginTopic origin,
-            Map<String, String> currentConfigs,
-            @Nullable Map<String, String> previousOriginConfigs,
-            Map<String, Long> keptLimits) {
-        CopyInputs inputs = new CopyInputs(
-                origin,
+    private CopyInputs collectInputs(
+            String name, ExistingCopy copy, Map<String, String> currentConfigs, Map<String, Long> keptLimits) {
+        return new CopyInputs(
+                copy.origin(),
                 currentConfigs,
-                previousOriginConfigs,
+                copy.empty(),
+                followedOrigins.containsKey(copy.topicId()) ? followedOrigins.get(copy.topicId()) : copy.storedOrigin(),
                 keptLimits,
-                context.config().get().topics().getOverrides(context.site(), origin.name()),
-                RecordGrowth.compareSizes(
-                        exports.getOrDefault(origin.site(), SiteExports.EMPTY).getRecordSizes(origin.name()),
-                        recordSizes.getSizes().getOrDefault(name, List.of())),
+                getOverrides(copy.origin()),
+                context.copyLimits().apply(copy.topicId(), copy.origin()),
                 context.store().getState().getRequiredBatchSize(name),
                 context.store().getState().hasRetentionMargin(name),
                 suspensions.getCompaction(name),
-                unreadRecords.getBound(name),
                 rejectedConfigs.getOmittedNames(name));
+    }
+
+    private Map<String, String> getOverrides(OriginTopic origin) {
+        return context.config().get().topics().getOverrides(context.site(), origin.name());
+    }
+
+    private Derivation deriveConfigs(String name, CopyInputs inputs) {
         Derivation derivation = derivations.get(name);
         if (derivation == null || !derivation.inputs().equals(inputs)) {
             CopyRetention retention = new CopyRetention(inputs);

@@ -1,19 +1,15 @@
 package io.sitemirror.worker.topic.reconcile;
 
 import static org.apache.kafka.common.config.TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG;
-import static org.apache.kafka.common.config.TopicConfig.RETENTION_MS_CONFIG;
 
 import io.sitemirror.worker.topic.CopyRetention;
 import io.sitemirror.worker.topic.admin.Durability;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import org.apache.commons.lang3.math.NumberUtils;
 import org.apache.kafka.common.errors.ApiException;
-import org.jspecify.annotations.Nullable;
 
 /** Reports the copies that retain other records than their origins, or are less durable than the site's topics. */
 final class CopyProblems {
@@ -28,42 +24,31 @@ final class CopyProblems {
         nextRefreshNanos = context.nanoClock().getAsLong();
     }
 
-    void reportRetention(
-            String name, CopyRetention retention, Map<String, String> configs, @Nullable String suspensionCause) {
-        String cleanup = retention.findMissingCleanup();
-        String cleanupFix = "Set retention.ms in topics.overrides, which also expires unread records, or exclude the"
-                + " topic. For a tiered origin, you can instead enable tiered storage at this site.";
-        if (retention.isUnbounded()) {
+    void reportRetention(String name, CopyRetention retention) {
+        if (retention.lacksTieredStorage()) {
             context.problems()
                     .report(
                             "copy_unbounded",
                             name,
-                            "Only the origin has " + cleanup + ", and the copy fills local disks with retention.ms "
-                                    + configs.get(RETENTION_MS_CONFIG)
-                                    + (suspensionCause == null ? "." : ", because " + suspensionCause + "."),
-                            suspensionCause == null
-                                    ? cleanupFix
-                                    : "Let the copy's groups catch up. Deleting an abandoned group's offsets lets retention delete"
-                                            + " the records that it has not read. Workers need Read on all groups.");
+                            "Only the origin has tiered storage, so the copy holds all its records on local disks.",
+                            "Enable tiered storage at this site, or set retention.ms in topics.overrides.");
         }
-        if (!retention.getKeptNames().isEmpty()) {
-            Map<String, String> keptConfigs = new TreeMap<>(configs);
-            keptConfigs.keySet().retainAll(retention.getKeptNames());
+        if (!retention.getEnforcedNames().isEmpty()) {
             context.problems()
                     .report(
                             "copy_retention_differs",
                             name,
-                            "The copy keeps " + keptConfigs
+                            "The brokers reject an unlimited " + String.join(" and ", retention.getEnforcedNames())
+                                    + ", so they can delete records of the copy that its origin retains.",
+                            "Exempt the copies from the topic policy's limit, or set a limit in topics.overrides.");
+        } else if (!retention.getKeptConfigs().isEmpty()) {
+            context.problems()
+                    .report(
+                            "copy_retention_differs",
+                            name,
+                            "The copy keeps " + retention.getKeptConfigs()
                                     + ", because its origin's values could delete records that only the copy holds.",
                             "Set these values, or the origin's, in topics.overrides.");
-        } else if (retention.findBoundMs().isPresent() && !retention.isUnbounded()) {
-            context.problems()
-                    .report(
-                            "copy_retention_differs",
-                            name,
-                            "Only the origin has " + cleanup + ", so the copy has the shorter retention.ms "
-                                    + configs.get(RETENTION_MS_CONFIG) + " while no group lags.",
-                            cleanupFix);
         }
     }
 

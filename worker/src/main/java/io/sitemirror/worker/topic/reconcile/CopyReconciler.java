@@ -48,10 +48,14 @@ final class CopyReconciler {
     private static final long REINSPECTION_INTERVAL_NANOS =
             Duration.ofSeconds(30).toNanos();
 
+    /** Two listings of the origin at their longest interval confirm a deletion. */
+    private static final long RECREATION_DELAY_NANOS = Duration.ofSeconds(6).toNanos();
+
     /** A copy's origin as last known, and whether its records are still mirrored. */
     private record ExpectedCopy(OriginTopic origin, boolean exported) {}
 
     private final Map<Uuid, Long> refusalNanos = new HashMap<>();
+    private final Map<String, Long> deletionNanos = new HashMap<>();
     private final ReconcilerContext context;
     private final CopyConfigurator configurator;
     private final AdoptionStep adoption;
@@ -73,9 +77,12 @@ final class CopyReconciler {
         deferredNames.addAll(unprotectedNames);
         CatalogState state = context.store().getState();
         refusalNanos.values().removeIf(nanos -> System.nanoTime() - nanos > REINSPECTION_INTERVAL_NANOS);
+        long nowNanos = context.nanoClock().getAsLong();
+        deletionNanos.values().removeIf(nanos -> nowNanos - nanos > RECREATION_DELAY_NANOS);
         List<CatalogEntry> entries = new ArrayList<>();
         Map<String, OriginTopic> missingCopies = new TreeMap<>();
         Map<String, ExistingCopy> existingCopies = new HashMap<>();
+        Map<String, ExistingCopy> expiringCopies = new HashMap<>();
         expectedCopies.forEach((name, expected) -> {
             Local local = state.getLocal(name);
             RemoteTopic stored = findWritableCopy(state, name);
@@ -88,18 +95,25 @@ final class CopyReconciler {
             } else if (stored != null && !expected.exported()) {
                 entries.add(Copy.create(
                         expected.origin(), stored.topicId(), stored.partitionCount(), stored.maxMessageBytes(), false));
+                if (context.copyLimits()
+                                .apply(stored.topicId(), stored.origin())
+                                .retentionMs()
+                        > 0) {
+                    expiringCopies.put(
+                            name, new ExistingCopy(stored.topicId(), stored.origin(), stored.origin(), false));
+                }
             } else if (stored != null) {
                 existingCopies.put(name, new ExistingCopy(stored.topicId(), expected.origin(), stored.origin(), false));
             } else if (adopted != null) {
                 existingCopies.put(name, adopted);
             } else if (local == null || state.getCopy(name) != null) {
                 entries.add(Copy.createReservation(expected.origin(), expected.exported()));
-                if (local == null && expected.exported()) {
+                if (local == null && expected.exported() && !isRecentlyDeleted(state, name)) {
                     missingCopies.put(name, expected.origin());
                 }
             }
         });
-        entries.addAll(updateCopies(state, existingCopies, exports));
+        entries.addAll(updateCopies(state, existingCopies, expiringCopies));
         entries.replaceAll(entry -> entry instanceof Copy copy
                         && unprotectedNames.contains(copy.topic().name())
                 ? new Copy(copy.topic().withAclsMissing(true))
@@ -109,6 +123,16 @@ final class CopyReconciler {
         histories.recordConfig(context.config().get(), context.nanoClock().getAsLong());
         storeEntries(entries);
         createInBatches(missingCopies);
+    }
+
+    /** Whoever deletes a copy may be deleting its origin too, which this site learns a few seconds later. */
+    private boolean isRecentlyDeleted(CatalogState state, String name) {
+        Copy copy = state.getCopy(name);
+        long nowNanos = context.nanoClock().getAsLong();
+        if (copy != null && !copy.topic().topicId().equals(Uuid.ZERO_UUID)) {
+            deletionNanos.put(name, nowNanos);
+        }
+        return deletionNanos.containsKey(name);
     }
 
     /** Reports and returns the names of the copies that may receive no records. */
@@ -208,11 +232,17 @@ final class CopyReconciler {
         return null;
     }
 
-    /** Adds partitions and alters configs where necessary, and returns the resulting entries. */
+    /**
+     * Adds partitions and alters configs where necessary, and returns the resulting entries.
+     *
+     * @param expiringCopies no longer follow their origins, but need a time limit because workers may not delete records
+     */
     private List<CatalogEntry> updateCopies(
-            CatalogState state, Map<String, ExistingCopy> copies, Map<String, SiteExports> exports) {
+            CatalogState state, Map<String, ExistingCopy> copies, Map<String, ExistingCopy> expiringCopies) {
         Function<String, Local> getLocal = name -> Objects.requireNonNull(state.getLocal(name));
-        Map<String, Integer> messageLimits = configurator.updateConfigs(copies, exports);
+        Map<String, ExistingCopy> configuredCopies = new HashMap<>(copies);
+        configuredCopies.putAll(expiringCopies);
+        Map<String, Integer> messageLimits = configurator.updateConfigs(configuredCopies);
         Map<String, Integer> partitionCounts = new HashMap<>();
         copies.forEach((name, copy) -> {
             OriginTopic origin = copy.origin();

@@ -9,7 +9,7 @@ import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
 /** The problems of a reconciliation cycle. Those that a complete cycle does not report again are cleared. */
-final class CycleProblems {
+public final class CycleProblems {
     private record Key(String kind, String subject) {}
 
     private final Set<Key> reported = new HashSet<>();
@@ -17,12 +17,12 @@ final class CycleProblems {
     private final String site;
     private final ProblemRegistry registry;
 
-    CycleProblems(String site, ProblemRegistry registry) {
+    public CycleProblems(String site, ProblemRegistry registry) {
         this.site = site;
         this.registry = registry;
     }
 
-    void report(String kind, String subject, String cause, String fix) {
+    public void report(String kind, String subject, String cause, String fix) {
         reported.add(new Key(kind, subject));
         reportedInCycle.add(new Key(kind, subject));
         registry.report(kind, subject, cause, fix);
@@ -44,7 +44,7 @@ final class CycleProblems {
         };
     }
 
-    void finishCycle() {
+    public void finishCycle() {
         reported.stream()
                 .filter(key -> !reportedInCycle.contains(key))
                 .forEach(key -> registry.clear(key.kind(), key.subject()));

@@ -2,17 +2,24 @@ package io.sitemirror.worker.topic.reconcile;
 
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.runtime.ObservableValue;
-import io.sitemirror.worker.topic.admin.GroupSubscriptions;
+import io.sitemirror.worker.topic.CopyLimits;
+import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.admin.TopicAdmin;
 import io.sitemirror.worker.topic.catalog.CatalogStore;
+import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
+import org.apache.kafka.common.Uuid;
 
-/** What the steps of a reconciliation cycle share. */
+/**
+ * What the steps of a reconciliation cycle share.
+ *
+ * @param copyLimits takes a copy's topic ID and its origin
+ */
 record ReconcilerContext(
         String site,
         ObservableValue<MirrorConfig> config,
         TopicAdmin admin,
         CatalogStore store,
         CycleProblems problems,
-        GroupSubscriptions groupSubscriptions,
+        BiFunction<Uuid, OriginTopic, CopyLimits> copyLimits,
         LongSupplier nanoClock) {}

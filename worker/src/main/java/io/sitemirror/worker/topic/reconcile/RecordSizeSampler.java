@@ -12,21 +12,21 @@ import org.apache.kafka.common.errors.ApiException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Periodically, and after a burst, measures the stored bytes per offset of local topics whose origin has {@code retention.bytes}. */
+/** Periodically measures the stored bytes per offset and the end offsets of the local topics that have {@code retention.bytes}. */
 final class RecordSizeSampler {
     private static final Logger LOG = LoggerFactory.getLogger(RecordSizeSampler.class);
     private static final long MEASUREMENT_INTERVAL_NANOS =
             Duration.ofSeconds(30).toNanos();
 
     private final ReconcilerContext context;
-    private final WriteBurstDetector bursts;
+    private final EndOffsetPoller endOffsets;
     private Map<String, List<Long>> sizes = Map.of();
     private boolean measured;
     private long nextMeasurementNanos;
 
     RecordSizeSampler(ReconcilerContext context) {
         this.context = context;
-        bursts = new WriteBurstDetector(context.admin());
+        endOffsets = new EndOffsetPoller(context.admin());
         nextMeasurementNanos = context.nanoClock().getAsLong();
     }
 
@@ -39,7 +39,8 @@ final class RecordSizeSampler {
                 .removeIf(origin -> origin.configs()
                         .getOrDefault(TopicConfig.RETENTION_BYTES_CONFIG, "-1")
                         .startsWith("-"));
-        if (!bursts.pollBurst(limitedTopics) && nowNanos - nextMeasurementNanos < 0) {
+        endOffsets.pollEndOffsets(limitedTopics);
+        if (nowNanos - nextMeasurementNanos < 0) {
             return;
         }
         Set<String> names = limitedTopics.keySet();
@@ -51,7 +52,7 @@ final class RecordSizeSampler {
                 sizes = context.admin().measureRecordSizes(names);
                 measured = true;
             } catch (ApiException e) {
-                LOG.warn("Cannot read log sizes, so retention.bytes of copies is not lowered: {}", e.toString());
+                LOG.warn("Cannot read log sizes, so the size margin is unknown: {}", e.toString());
             }
         }
     }
@@ -68,10 +69,10 @@ final class RecordSizeSampler {
 
     /** Returns the last known end offsets of the size-limited partitions. */
     Map<TopicPartition, Long> getEndOffsets() {
-        return bursts.getEndOffsets();
+        return endOffsets.getEndOffsets();
     }
 
     void discardEndOffsets() {
-        bursts.clear();
+        endOffsets.clear();
     }
 }

@@ -14,10 +14,10 @@ import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.status.ProblemRegistry;
 import io.sitemirror.worker.topic.AclPolicy;
+import io.sitemirror.worker.topic.CopyLimits;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
 import io.sitemirror.worker.topic.admin.BackgroundThread;
-import io.sitemirror.worker.topic.admin.GroupSubscriptions;
 import io.sitemirror.worker.topic.admin.TopicAdmin;
 import io.sitemirror.worker.topic.catalog.CatalogEntry.DeliveredOffsets;
 import io.sitemirror.worker.topic.catalog.CatalogStore;
@@ -33,10 +33,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.errors.InterruptException;
 import org.jspecify.annotations.Nullable;
@@ -66,7 +68,6 @@ public final class TopicManager implements AutoCloseable {
     private final HiddenTopicMonitor hiddenTopics;
     private final List<Cancellable> observers = new ArrayList<>();
     private final RecordSizeSampler recordSizes;
-    private final PurgeMonitor purges;
     private final SizeMarginEstimator sizeMargins = new SizeMarginEstimator();
     private volatile Map<String, Long> sizeMarginsMs = Map.of();
 
@@ -98,7 +99,6 @@ public final class TopicManager implements AutoCloseable {
         aclReconciler = new AclReconciler(context, admin, settings);
         admission = new CopyAdmission(context, settings, aclReconciler::findWorkerPrincipal);
         recordSizes = new RecordSizeSampler(context);
-        purges = new PurgeMonitor(context);
     }
 
     /** Starts both threads. The results appear in the catalog of every worker's {@link CatalogStore}. */
@@ -111,7 +111,7 @@ public final class TopicManager implements AutoCloseable {
             Membership membership,
             CatalogStore store,
             CopyAdopter adopter,
-            GroupSubscriptions groupSubscriptions,
+            BiFunction<Uuid, OriginTopic, CopyLimits> copyLimits,
             ProblemRegistry problems) {
         ReconcilerContext context = new ReconcilerContext(
                 site,
@@ -119,7 +119,7 @@ public final class TopicManager implements AutoCloseable {
                 new TopicAdmin(admin, clients),
                 store,
                 new CycleProblems(site, problems),
-                groupSubscriptions,
+                copyLimits,
                 System::nanoTime);
         TopicManager manager =
                 new TopicManager(context, clients.startEventLoop("topics"), admin, transport, membership, adopter);
@@ -232,8 +232,7 @@ public final class TopicManager implements AutoCloseable {
                 recordSizes.getSizes(),
                 "",
                 aclResult.unreadable(),
-                purges.findUnpurgedTopics(
-                        context.store().getCatalog().get().exportedTopics().values()),
+                Set.of(),
                 acls.map(listed -> DenialHistory.updateVersions(context.store(), listed))
                         .orElse(List.of()),
                 List.of(),

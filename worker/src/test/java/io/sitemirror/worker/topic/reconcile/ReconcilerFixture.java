@@ -15,6 +15,7 @@ import io.sitemirror.worker.testing.EmbeddedKafka;
 import io.sitemirror.worker.testing.RestrictiveTopicPolicy;
 import io.sitemirror.worker.testing.TestConfigs;
 import io.sitemirror.worker.testing.TestTopics;
+import io.sitemirror.worker.topic.CopyLimits;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
 import io.sitemirror.worker.topic.admin.InternalTopics;
@@ -26,19 +27,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.Future;
-import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.clients.admin.RecordsToDelete;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclBinding;
-import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
 /** One broker with an authorizer as the site {@code harbor}, whose reconciliation cycles the test runs itself. */
@@ -68,17 +64,14 @@ final class ReconcilerFixture implements AutoCloseable {
     final CatalogStore store = startStore("harbor", config);
     private final KafkaEventLoop eventLoop = clients.startEventLoop("lister");
     Duration clockOffset = Duration.ZERO;
-    final Map<String, Set<String>> unmatchedTopicsByGroup = new HashMap<>();
+    final Map<String, CopyLimits> limitsByOriginName = new HashMap<>();
     private final ReconcilerContext context = new ReconcilerContext(
             "harbor",
             config,
             new TopicAdmin(admin, clients),
             store,
             new CycleProblems("harbor", problems),
-            groupIds -> groupIds.stream()
-                    .distinct()
-                    .collect(Collectors.toMap(
-                            groupId -> groupId, groupId -> unmatchedTopicsByGroup.getOrDefault(groupId, Set.of()))),
+            (topicId, origin) -> limitsByOriginName.getOrDefault(origin.name(), CopyLimits.NONE),
             () -> System.nanoTime() + clockOffset.toNanos());
     private final TopicDiscovery discovery = new TopicDiscovery(context);
     private final ClusterSettingsCache settings = new ClusterSettingsCache(admin, context.nanoClock());
@@ -93,6 +86,15 @@ final class ReconcilerFixture implements AutoCloseable {
 
     CatalogStore startStore(String site, ObservableValue<MirrorConfig> storeConfig) {
         return CatalogStore.start(site, storeConfig, clients, admin, internalTopics, problems);
+    }
+
+    /** Deletes a copy, and skips the delay before its next creation. */
+    void deleteCopy(String name) {
+        Uuid topicId = getCatalog().remoteTopics().get(name).topicId();
+        deleteTopic(name);
+        runCyclesUntil(() ->
+                assertThat(store.getState().getCopy(name).topic().topicId()).isNotEqualTo(topicId));
+        clockOffset = clockOffset.plusSeconds(7);
     }
 
     void runCyclesUntil(Runnable assertions) {
@@ -124,7 +126,7 @@ final class ReconcilerFixture implements AutoCloseable {
                 context.admin(),
                 otherStore,
                 context.problems(),
-                context.groupSubscriptions(),
+                context.copyLimits(),
                 context.nanoClock());
         return new AclReconciler(otherContext, admin, settings).reconcileAcls(exports);
     }
@@ -182,17 +184,6 @@ final class ReconcilerFixture implements AutoCloseable {
                 topic, 0, System.currentTimeMillis() - age.toMillis(), "key", "v".repeat(700_000)));
     }
 
-    void produceEmptyRecords(String topic, int recordCount) {
-        Map<String, Object> properties = new HashMap<>(kafka.getClientProperties());
-        properties.put("batch.size", 500_000);
-        try (KafkaProducer<String, String> producer =
-                new KafkaProducer<>(properties, new StringSerializer(), new StringSerializer())) {
-            for (int index = 0; index < recordCount; index++) {
-                Future<?> unused = producer.send(new ProducerRecord<>(topic, 0, null, null));
-            }
-        }
-    }
-
     /** Returns a context in which only {@link #clockOffset} advances the time. */
     ReconcilerContext createContextWithManualClock() {
         return new ReconcilerContext(
@@ -201,7 +192,7 @@ final class ReconcilerFixture implements AutoCloseable {
                 context.admin(),
                 store,
                 context.problems(),
-                context.groupSubscriptions(),
+                context.copyLimits(),
                 () -> clockOffset.toNanos());
     }
 
@@ -223,30 +214,10 @@ final class ReconcilerFixture implements AutoCloseable {
         }
     }
 
-    void deleteRecordsBefore(String topic, long offset) {
-        TopicAdmin.getResult(
-                admin.deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(offset)))
-                        .all());
-    }
-
     void commitOffset(String groupId, String topic, long offset) {
         TopicAdmin.getResult(admin.alterConsumerGroupOffsets(
                         groupId, Map.of(new TopicPartition(topic, 0), new OffsetAndMetadata(offset)))
                 .all());
-    }
-
-    /** Returns a member that has the partitions of {@code topic} and never commits. */
-    KafkaConsumer<String, String> joinGroup(String groupId, String topic) {
-        Map<String, Object> properties = new HashMap<>(kafka.getClientProperties());
-        properties.putAll(Map.of("group.id", groupId, "enable.auto.commit", false));
-        KafkaConsumer<String, String> member =
-                new KafkaConsumer<>(properties, new StringDeserializer(), new StringDeserializer());
-        member.subscribe(List.of(topic));
-        await().atMost(TIMEOUT).pollInSameThread().until(() -> {
-            member.poll(Duration.ofMillis(50));
-            return !member.assignment().isEmpty();
-        });
-        return member;
     }
 
     /** Discards the leader's state in memory. */

@@ -1,6 +1,5 @@
 package io.sitemirror.worker.topic.reconcile;
 
-import static io.sitemirror.testing.KnownBug.expectFailure;
 import static io.sitemirror.worker.testing.TestTopics.createAcl;
 import static io.sitemirror.worker.topic.admin.TopicAdmin.getResult;
 import static io.sitemirror.worker.topic.reconcile.ReconcilerFixture.TIMEOUT;
@@ -23,8 +22,10 @@ import io.sitemirror.worker.topic.AclPolicy;
 import io.sitemirror.worker.topic.AdoptedPrefix;
 import io.sitemirror.worker.topic.CopyConfigs;
 import io.sitemirror.worker.topic.CopyInputs;
+import io.sitemirror.worker.topic.CopyLimits;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
+import io.sitemirror.worker.topic.TrimPolicy;
 import io.sitemirror.worker.topic.catalog.CatalogEntry;
 import io.sitemirror.worker.topic.catalog.CatalogLog;
 import io.sitemirror.worker.topic.catalog.CatalogStore;
@@ -40,8 +41,6 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AccessControlEntry;
 import org.apache.kafka.common.acl.AclBinding;
@@ -64,6 +63,8 @@ import org.junit.jupiter.api.TestMethodOrder;
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class TopicReconciliationIT {
+    private static final String TRIMMED = "7310000000000000";
+
     private final ReconcilerFixture harbor = new ReconcilerFixture();
 
     @AfterAll
@@ -152,7 +153,7 @@ class TopicReconciliationIT {
         exportTopic("refilled", 1, Map.of());
         for (int deletionCount = 0; deletionCount < 2; deletionCount++) {
             Uuid formerId = waitForCopy(copy, 1).topicId();
-            harbor.deleteTopic(copy);
+            harbor.deleteCopy(copy);
             harbor.runCyclesUntil(() -> assertThat(getCopy(copy).topicId()).isNotEqualTo(formerId));
             assertThat(getCopy(copy).history().replacedMs()).isPositive();
             harbor.store.storeRefillRelease(copy, getCopy(copy).topicId());
@@ -205,7 +206,9 @@ class TopicReconciliationIT {
         exportTopic("ledger", 1, Map.of("retention.ms", "9000000"));
         waitForCopy("north.ledger", 1);
         exportTopic("ledger", 1, Map.of("retention.ms", "8000000"));
-        waitForConfigs("north.ledger", Map.of("retention.ms", "8000000"));
+        harbor.runCyclesUntil(() ->
+                assertThat(getCopy("north.ledger").origin().getRetentionMs()).isEqualTo(8_000_000));
+        assertThat(harbor.findProblems("north.ledger")).isEmpty();
 
         exportTopic(new OriginTopic("north", "ledger", Uuid.randomUuid(), 1, Map.of("retention.ms", "1000")));
         waitForProblem("north.ledger", "keeps {retention.ms=8000000}");
@@ -215,115 +218,54 @@ class TopicReconciliationIT {
     }
 
     @Test
-    void scalesTheSizeLimitByTheMeasuredGrowthOfRecords() {
-        Map<String, OriginTopic> topics =
-                exportTopic("sized", 1, Map.of("retention.bytes", "100000000", "segment.bytes", "2000000"));
-        waitForSizeLimit("north.sized", 104_000_000L * 8);
-
-        harbor.produceRecord("north.sized", OriginHeader.KEY, getOriginId("sized"), 500_000);
-        harbor.clockOffset = harbor.clockOffset.plusSeconds(30);
-        harbor.exports.put(
-                "north", new SiteExports(topics, Set.of(), false, false, Map.of("sized", List.of(500_000L))));
-        waitForSizeLimit("north.sized", 104_000_000L * 9 / 8);
-
-        // The origin's batches compress 20 times better.
-        harbor.exports.put("north", new SiteExports(topics, Set.of(), false, false, Map.of("sized", List.of(25_000L))));
-        waitForSizeLimit("north.sized", 104_000_000L * 32);
-
-        // The factor stays while the origin's record sizes are unknown.
-        harbor.replaceLeader();
-        exportTopic("sized", 1, Map.of("retention.bytes", "10000000", "segment.bytes", "2000000"));
-        waitForSizeLimit("north.sized", 14_000_000L * 32);
-    }
-
-    @Test
-    void measuresRecordSizesAgainAfterABurst() {
-        Uuid topicId = harbor.createTopic("burst", 1);
-        harbor.produceRecord("burst", "application", topicId, 500_000);
-        Map<String, OriginTopic> topics = Map.of(
-                "burst", new OriginTopic("harbor", "burst", topicId, 1, Map.of("retention.bytes", "1000000000")));
-        RecordSizeSampler sampler = new RecordSizeSampler(harbor.createContextWithManualClock());
-        sampler.refreshSizes(topics);
-        assertThat(sampler.getSizes().get("burst").get(0)).isGreaterThan(500_000);
-
-        await().atMost(TIMEOUT).pollInSameThread().untilAsserted(() -> {
-            harbor.produceEmptyRecords("burst", 300_000);
-            sampler.refreshSizes(topics);
-            assertThat(sampler.getSizes().get("burst").get(0)).isLessThan(100);
-        });
-    }
-
-    @Test
-    void repartitionTopicIsUnpurgedWhileItStartsWithTheSameOldRecord() {
-        String name = "local-repartition";
-        List<OriginTopic> topics =
-                List.of(new OriginTopic("harbor", name, harbor.createTopic(name, 2), 2, Map.of("retention.ms", "-1")));
-        harbor.setConfigs(
-                name,
-                Map.of(
-                        "retention.ms",
-                        "-1",
-                        "message.timestamp.type",
-                        "CreateTime",
-                        "message.timestamp.before.max.ms",
-                        Long.toString(Long.MAX_VALUE)));
-        for (int ageDays : List.of(4, 4, 0)) {
-            harbor.produceOldRecord(name, Duration.ofDays(ageDays));
-        }
-        PurgeMonitor monitor = new PurgeMonitor(harbor.createContextWithManualClock());
-
-        assertThat(Stream.of(0, 0, 1, 1, 2, 2).map(startOffset -> {
-                    harbor.deleteRecordsBefore(name, startOffset);
-                    harbor.clockOffset = harbor.clockOffset.plusMinutes(5);
-                    return monitor.findUnpurgedTopics(topics).contains(name);
-                }))
-                .containsExactly(true, true, false, true, false, false);
-
-        List<OriginTopic> withUnreadableTopic = List.of(
-                topics.get(0),
-                new OriginTopic("harbor", "absent-repartition", Uuid.ONE_UUID, 1, Map.of("retention.ms", "-1")));
-        harbor.clockOffset = harbor.clockOffset.plusHours(2);
-        assertThat(monitor.findUnpurgedTopics(withUnreadableTopic)).contains(name);
-    }
-
-    @Test
-    void keepsOldRecordsThatTheOriginDoesNotPurge() {
-        String name = "unpurged-repartition";
-        String copy = createBoundedCopyWithOldRecord(name);
-        SiteExports purged = harbor.exports.get("north");
-        harbor.exports.put(
-                "north",
-                new SiteExports(
-                        purged.topics(),
-                        Set.of(),
-                        false,
-                        false,
-                        Map.of(),
-                        "",
-                        false,
-                        Set.of(name),
-                        List.of(),
-                        List.of(),
-                        AclPolicy.UNKNOWN));
-        waitForConfigs(copy, Map.of("retention.ms", "999999999999999"));
-        waitForProblem(copy, "no application purges");
-        harbor.deleteRecordsBefore(copy, 1);
-        harbor.produceOldRecord(copy, Duration.ofDays(10));
-
+    void brokersExpireNoRecordOfACopyThatAnEarlierReleaseLimited() {
+        String copy = "north.upgraded";
+        exportTopic("upgraded", 1, Map.of("retention.ms", "86400000", "retention.bytes", "1", "segment.bytes", "1"));
+        waitForCopy(copy, 1);
+        harbor.setConfigs(copy, Map.of("retention.ms", "86400000", "retention.bytes", "1"));
         harbor.exports.remove("north");
         harbor.replaceLeader();
-        for (int cycle = 0; cycle < 3; cycle++) {
-            harbor.runCyclesUntil(() -> {});
+        waitForConfigs(copy, Map.of("retention.ms", TRIMMED, "retention.bytes", TRIMMED));
+
+        for (int index = 0; index < 3; index++) {
+            harbor.produceOldRecord(copy, Duration.ofDays(10));
         }
         harbor.waitForRetentionCheck();
-        assertThat(harbor.getStartOffset(copy)).isEqualTo(1);
 
-        harbor.exports.put("north", purged);
-        harbor.runCyclesUntil(() -> assertThat(harbor.getStartOffset(copy)).isEqualTo(2));
+        assertThat(harbor.getStartOffset(copy)).isZero();
+        assertThat(harbor.findProblems(copy)).isEmpty();
     }
 
-    private void waitForSizeLimit(String name, long scaledSize) {
-        waitForConfigs(name, Map.of("retention.bytes", Long.toString(scaledSize + (256 << 20) + 49)));
+    @Test
+    void copyHasTheFallbackLimitOnlyWhileOneIsKnown() {
+        exportTopic("fallback", 1, Map.of("retention.ms", "1000"));
+        waitForCopy("north.fallback", 1);
+        harbor.limitsByOriginName.put("fallback", new CopyLimits(5_000_000, 0, 0));
+        waitForConfigs("north.fallback", Map.of("retention.ms", "5007317"));
+        harbor.limitsByOriginName.clear();
+        waitForConfigs("north.fallback", Map.of("retention.ms", TRIMMED));
+
+        harbor.exports.put("north", SiteExports.EMPTY);
+        harbor.runCyclesUntil(
+                () -> assertThat(getCopy("north.fallback").exported()).isFalse());
+        harbor.limitsByOriginName.put("fallback", new CopyLimits(6_000_000, 0, 0));
+        waitForConfigs("north.fallback", Map.of("retention.ms", "6007317"));
+    }
+
+    @Test
+    void copyThatIsDeletedShortlyBeforeItsOriginIsNotCreatedAgain() {
+        exportTopic("retired", 1, Map.of());
+        Uuid topicId = waitForCopy("north.retired", 1).topicId();
+        harbor.deleteTopic("north.retired");
+        harbor.runCyclesUntil(() -> assertThat(
+                        harbor.store.getState().getCopy("north.retired").topic().topicId())
+                .isNotEqualTo(topicId));
+
+        exportTopic("after-retired", 1, Map.of());
+        harbor.clockOffset = harbor.clockOffset.plusSeconds(7);
+        waitForCopy("north.after-retired", 1);
+
+        assertThat(harbor.getCatalog().remoteTopics()).doesNotContainKey("north.retired");
     }
 
     @Test
@@ -336,12 +278,19 @@ class TopicReconciliationIT {
     }
 
     @Test
-    void boundsCopiesOfTieredAndRepartitionTopicsUnlessOverridden() {
+    void copiesOfTieredAndRepartitionTopicsKeepOldRecordsUnlessOverridden() {
         exportTopic("app-repartition", 1, Map.of("retention.ms", "-1"));
-        waitForConfigs("north.app-repartition", Map.of("retention.ms", "604800000"));
+        waitForConfigs("north.app-repartition", Map.of("retention.ms", "-1"));
+        assertThat(harbor.findProblems("north.app-repartition")).isEmpty();
         exportTopic("tiered", 1, Map.of("retention.ms", "-1", "remote.storage.enable", "true"));
-        waitForConfigs("north.tiered", Map.of("retention.ms", "604800000"));
+        waitForConfigs("north.tiered", Map.of("retention.ms", "-1"));
         waitForProblem("north.tiered", "Only the origin has tiered storage");
+        for (String copy : List.of("north.app-repartition", "north.tiered")) {
+            harbor.produceOldRecord(copy, Duration.ofDays(10));
+        }
+        harbor.waitForRetentionCheck();
+        assertThat(Stream.of("north.app-repartition", "north.tiered").map(harbor::getStartOffset))
+                .containsOnly(0L);
 
         harbor.config.set(TestConfigs.createThreeSites("""
                 replication: {sync-acls: true}
@@ -359,7 +308,7 @@ class TopicReconciliationIT {
     @Test
     void keepsAnOperatorsRecordsAfterTheOriginHasHadTheSameRetention() {
         exportTopic("history", 1, Map.of("retention.ms", "86400000"));
-        waitForConfigs("north.history", Map.of("retention.ms", "86400000"));
+        waitForConfigs("north.history", Map.of("retention.ms", TRIMMED));
         harbor.setConfigs("north.history", Map.of("retention.ms", "-1"));
         harbor.produceOldRecord("north.history", Duration.ofDays(3));
         waitForProblem("north.history", "keeps {retention.ms=-1}");
@@ -372,127 +321,10 @@ class TopicReconciliationIT {
 
         harbor.waitForRetentionCheck();
         assertThat(harbor.getStartOffset("north.history")).isZero();
-    }
-
-    @Test
-    void expiresRecordsBeforeTheOriginDoesOnlyAfterEveryGroupHasReadThem() {
-        String copy = "north.counts-repartition";
-        exportTopic("counts-repartition", 1, Map.of("retention.ms", "-1", "segment.bytes", "1048576"));
-        waitForProblem(copy, "shorter retention.ms 604800000");
-        harbor.commitOffset("counts", copy, 0);
-        harbor.produceOldRecord(copy, Duration.ofDays(4));
-        harbor.clockOffset = harbor.clockOffset.plusSeconds(30);
-        waitForProblem(copy, "group counts has yet to read");
-        waitForConfigs(copy, Map.of("retention.ms", "999999999999999"));
-
-        // Otherwise the first segment would protect the expired one after it.
-        harbor.deleteRecordsBefore(copy, 1);
-        harbor.produceOldRecord(copy, Duration.ofDays(10));
-        harbor.replaceLeader();
-        waitForProblem(copy, "group counts has yet to read");
-        harbor.waitForRetentionCheck();
-        assertThat(harbor.getStartOffset(copy)).isEqualTo(1);
-
-        harbor.commitOffset("counts", copy, 2);
-        harbor.clockOffset = harbor.clockOffset.plusSeconds(30);
-        harbor.runCyclesUntil(() -> assertThat(harbor.getStartOffset(copy)).isEqualTo(2));
-    }
-
-    @Test
-    void keepsBackfilledUnreadRecordsWhenTheRecentEntryBeforeThemIsDeleted() {
-        String copy = "north.backfill-repartition";
-        exportTopic("backfill-repartition", 1, Map.of("retention.ms", "-1", "segment.bytes", "1048576"));
-        waitForConfigs(copy, Map.of("retention.ms", "604800000"));
-        harbor.produceOldRecord(copy, Duration.ZERO);
-        harbor.produceOldRecord(copy, Duration.ofDays(10));
-        harbor.commitOffset("backfill", copy, 1);
-        harbor.clockOffset = harbor.clockOffset.plusSeconds(30);
-        waitForConfigs(copy, Map.of("retention.ms", "999999999999999"));
-
-        harbor.deleteRecordsBefore(copy, 1);
-        harbor.waitForRetentionCheck();
-        assertThat(harbor.getStartOffset(copy)).isEqualTo(1);
-    }
-
-    @Test
-    void keepsOldRecordsForAMemberWithoutACommit() {
-        String copy = createBoundedCopyWithOldRecord("uncommitted-repartition");
-
-        try (KafkaConsumer<?, ?> member = harbor.joinGroup("uncommitted", copy)) {
-            assertThat(member.committed(member.assignment()).values()).containsOnlyNulls();
-            harbor.clockOffset = harbor.clockOffset.plusSeconds(30);
-
-            waitForProblem(copy, "group uncommitted has yet to read");
-            waitForConfigs(copy, Map.of("retention.ms", "999999999999999"));
-        }
-    }
-
-    @Test
-    void keepsOldRecordsForAShareGroup() {
-        String copy = createBoundedCopyWithOldRecord("shared-repartition");
-        harbor.runCyclesUntil(() -> assertThat(harbor.admin
-                        .alterShareGroupOffsets("shared", Map.of(new TopicPartition(copy, 0), 0L))
-                        .all())
-                .succeedsWithin(TIMEOUT));
-        harbor.clockOffset = harbor.clockOffset.plusSeconds(30);
-
-        waitForProblem(copy, "group shared has yet to read");
-        waitForConfigs(copy, Map.of("retention.ms", "999999999999999"));
-    }
-
-    /** Such a reader leaves no state at the brokers between its fetches, so the test needs no client for it. */
-    @Test
-    void keepsOldRecordsForAReaderWithoutAGroup() {
-        String copy = createBoundedCopyWithOldRecord("assigned-repartition");
-        harbor.deleteRecordsBefore(copy, 1);
-        harbor.produceOldRecord(copy, Duration.ofDays(10));
-        harbor.waitForRetentionCheck();
-
-        expectFailure(
-                "unread-records-expire",
-                "log start",
-                () -> assertThat(harbor.getStartOffset(copy)).as("log start").isEqualTo(1));
-    }
-
-    @Test
-    void keepsTheBoundDespiteUnmatchedSeedsAndTheInterceptorsGroup() {
-        String copy = createBoundedCopyWithOldRecord("seeded-repartition");
-        for (String groupId : List.of("first-seeded", "second-seeded", "__sitemirror.rewinds.first-seeded")) {
-            harbor.commitOffset(groupId, copy, 0);
-        }
-        harbor.unmatchedTopicsByGroup.put("first-seeded", Set.of(copy));
-        harbor.clockOffset = harbor.clockOffset.plusSeconds(30);
-        waitForProblem(copy, "group second-seeded has yet to read");
-
-        harbor.unmatchedTopicsByGroup.put("second-seeded", Set.of(copy));
-        harbor.clockOffset = harbor.clockOffset.plusSeconds(30);
-
-        waitForProblem(copy, "shorter retention.ms 604800000");
-        waitForConfigs(copy, Map.of("retention.ms", "604800000"));
-    }
-
-    @Test
-    void keepsTheBoundDespiteAnAbandonedGroup() {
-        String copy = createBoundedCopyWithOldRecord("abandoned-repartition");
-        harbor.commitOffset("abandoned", copy, 0);
-        harbor.clockOffset = harbor.clockOffset.plusSeconds(30);
-
-        harbor.runCyclesUntil(() -> {});
-        harbor.runCyclesUntil(() -> {});
-
-        expectFailure(
-                "abandoned-group-unbounds-copy",
-                "copy_unbounded",
-                () -> assertThat(harbor.findProblems(copy))
-                        .noneMatch(problem -> problem.kind().equals("copy_unbounded")));
-    }
-
-    private String createBoundedCopyWithOldRecord(String name) {
-        String copy = "north." + name;
-        exportTopic(name, 1, Map.of("retention.ms", "-1", "segment.bytes", "1048576"));
-        waitForProblem(copy, "shorter retention.ms 604800000");
-        harbor.produceOldRecord(copy, Duration.ofDays(4));
-        return copy;
+        RemoteTopic copy = getCopy("north.history");
+        assertThat(TrimPolicy.derivePolicy(
+                        copy.origin(), Map.of(), harbor.store.getState().getKeptLimits(copy.name(), copy.topicId())))
+                .isNull();
     }
 
     @Test
@@ -531,17 +363,11 @@ class TopicReconciliationIT {
     }
 
     @Test
-    void reportsAnExistingUnboundedCopyAndDoesNotCreateOne() {
-        exportTopic("unbounded", 1, Map.of("retention.ms", "-1"));
-        waitForCopy("north.unbounded", 1);
-        exportTopic("unbounded", 1, Map.of("retention.ms", "-1", "remote.storage.enable", "true"));
-        waitForProblem("north.unbounded", "copy_unbounded");
-        assertThat(harbor.describeConfigs("north.unbounded")).containsEntry("retention.ms", "-1");
+    void copyHasItsOriginsRetentionIfAPolicyRejectsALongerOne() {
+        exportTopic("policy-limited", 1, Map.of("retention.ms", "86400000"));
 
-        exportTopic("bounded", 1, Map.of("retention.ms", "900000000"));
-        waitForCopy("north.bounded", 1);
-        exportTopic("bounded", 1, Map.of("retention.ms", "-1", "remote.storage.enable", "true"));
-        waitForProblem("north.bounded", "shorter retention.ms 900000000");
+        waitForConfigs("north.policy-limited", Map.of("retention.ms", "86400000"));
+        waitForProblem("north.policy-limited", "reject an unlimited retention.ms");
     }
 
     @Test
@@ -628,7 +454,7 @@ class TopicReconciliationIT {
         exportTopic("billing", 1, Map.of());
         Uuid firstTopicId = waitForCopy("north.billing", 1).topicId();
         harbor.exports.clear();
-        harbor.deleteTopic("north.billing");
+        harbor.deleteCopy("north.billing");
         harbor.runCyclesUntil(
                 () -> assertThat(getCopy("north.billing").topicId()).isNotEqualTo(firstTopicId));
 

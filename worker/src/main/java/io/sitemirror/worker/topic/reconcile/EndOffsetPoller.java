@@ -12,36 +12,26 @@ import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 
-/** Notices without blocking that a partition has received a fifth of the records for which a size limit has slack. */
-final class WriteBurstDetector {
-    private static final long BURST_OFFSET_COUNT = 1_000_000;
-
-    private final Map<TopicPartition, Long> baseOffsets = new HashMap<>();
+/** Follows the end offsets of local partitions without blocking. */
+final class EndOffsetPoller {
     private final Map<TopicPartition, KafkaFuture<ListOffsetsResultInfo>> lookups = new HashMap<>();
     private final Map<TopicPartition, Long> endOffsets = new HashMap<>();
     private final TopicAdmin admin;
 
-    WriteBurstDetector(TopicAdmin admin) {
+    EndOffsetPoller(TopicAdmin admin) {
         this.admin = admin;
     }
 
-    /** Returns whether a burst has occurred since the last one. {@code topics} is keyed by local topic name. */
-    boolean pollBurst(Map<String, OriginTopic> topics) {
-        boolean burst = false;
-        for (Map.Entry<TopicPartition, KafkaFuture<ListOffsetsResultInfo>> lookup : lookups.entrySet()) {
-            if (lookup.getValue().isDone() && !lookup.getValue().isCompletedExceptionally()) {
-                long endOffset = TopicAdmin.getResult(lookup.getValue()).offset();
-                endOffsets.put(lookup.getKey(), endOffset);
-                if (endOffset - baseOffsets.merge(lookup.getKey(), endOffset, Math::min) >= BURST_OFFSET_COUNT) {
-                    baseOffsets.put(lookup.getKey(), endOffset);
-                    burst = true;
-                }
+    /** Applies the finished lookups, and starts the next ones. {@code topics} is keyed by local topic name. */
+    void pollEndOffsets(Map<String, OriginTopic> topics) {
+        lookups.forEach((partition, lookup) -> {
+            if (lookup.isDone() && !lookup.isCompletedExceptionally()) {
+                endOffsets.put(partition, TopicAdmin.getResult(lookup).offset());
             }
-        }
+        });
         if (lookups.values().stream().allMatch(KafkaFuture::isDone)) {
             startLookups(topics);
         }
-        return burst;
     }
 
     /** Discards the end offsets, which would be outdated at the next poll. */
@@ -59,7 +49,6 @@ final class WriteBurstDetector {
         Set<TopicPartition> partitions = new HashSet<>();
         topics.forEach((name, topic) -> IntStream.range(0, topic.partitionCount())
                 .forEach(index -> partitions.add(new TopicPartition(name, index))));
-        baseOffsets.keySet().retainAll(partitions);
         endOffsets.keySet().retainAll(partitions);
         lookups.clear();
         if (!partitions.isEmpty()) {

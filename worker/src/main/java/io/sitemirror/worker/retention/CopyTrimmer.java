@@ -1,0 +1,196 @@
+package io.sitemirror.worker.retention;
+
+import io.sitemirror.worker.retention.BoundaryFinder.Boundary;
+import io.sitemirror.worker.topic.CopyLimits;
+import io.sitemirror.worker.topic.CopyRetention;
+import io.sitemirror.worker.topic.RemoteTopic;
+import io.sitemirror.worker.topic.TrimPolicy;
+import io.sitemirror.worker.verify.DigestService;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.InterruptException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs the rounds of one term of a leader. A round deletes only on an answer that the origin gives in that round. */
+final class CopyTrimmer {
+    private static final Logger LOG = LoggerFactory.getLogger(CopyTrimmer.class);
+
+    /** A single round can fail in a broker's failover. */
+    private static final int MIN_REPORTED_FAILURE_COUNT = 3;
+
+    /**
+     * What the copies' configs must reflect until the next round.
+     *
+     * @param fallbackLimits by topic ID
+     * @param laggingTopicIds see {@link PeerProgress#getLaggingTopicIds}
+     */
+    record Result(Map<Uuid, CopyLimits> fallbackLimits, Set<Uuid> laggingTopicIds) {
+        static final Result EMPTY = new Result(Map.of(), Set.of());
+    }
+
+    private final Map<String, Integer> failureCounts = new HashMap<>();
+
+    /** The last failure of this round, by origin site or internal topic. */
+    private final Map<String, String> failures = new HashMap<>();
+
+    private final RetentionContext context;
+    private final TrimHistoryStore histories;
+    private final PeerProgress peers;
+    private final BoundaryFinder finder;
+    private final RecordDeleter deleter;
+
+    CopyTrimmer(RetentionContext context, TrimHistoryStore histories) {
+        this.context = context;
+        this.histories = histories;
+        peers = new PeerProgress(context);
+        finder = new BoundaryFinder(context, histories, peers);
+        deleter = new RecordDeleter(context);
+    }
+
+    Result runRound() {
+        List<RemoteTopic> copies = context.catalog().get().remoteTopics().values().stream()
+                .sorted(Comparator.comparing(RemoteTopic::name))
+                .toList();
+        Set<Uuid> topicIds = copies.stream().map(RemoteTopic::topicId).collect(Collectors.toSet());
+        Map<String, TrimPolicy> policies = derivePolicies(copies);
+        Map<Uuid, CopyLimits> limits = new HashMap<>();
+        peers.startRound(topicIds);
+        finder.startRound(topicIds);
+        deleter.checkPermissions(copies.stream()
+                .filter(copy -> policies.containsKey(copy.name()))
+                .toList());
+        if (tryStep(TrimHistoryStore.TOPIC, () -> histories.loadHistories(topicIds))) {
+            copies.stream()
+                    .filter(copy ->
+                            policies.containsKey(copy.name()) || copy.origin().isCompacted())
+                    .collect(Collectors.groupingBy(copy -> copy.origin().site()))
+                    .forEach((origin, originCopies) -> limits.putAll(trimCopies(origin, originCopies, policies)));
+            tryStep(TrimHistoryStore.TOPIC, histories::storeChanges);
+        }
+        reportFailures();
+        context.problems().finishCycle();
+        return new Result(limits, peers.getLaggingTopicIds());
+    }
+
+    private Map<String, TrimPolicy> derivePolicies(List<RemoteTopic> copies) {
+        Map<String, TrimPolicy> policies = new HashMap<>();
+        copies.forEach(copy -> policies.computeIfAbsent(
+                copy.name(),
+                name -> TrimPolicy.derivePolicy(
+                        copy.origin(),
+                        context.config()
+                                .get()
+                                .topics()
+                                .getOverrides(context.site(), copy.origin().name()),
+                        context.catalogState().get().getKeptLimits(name, copy.topicId()))));
+        removeOperatorManagedCopies(copies, policies);
+        return policies;
+    }
+
+    /** The leader no longer reads the configs of a copy whose origin is deleted or excluded. An operator may have set them. */
+    private void removeOperatorManagedCopies(List<RemoteTopic> copies, Map<String, TrimPolicy> policies) {
+        List<String> names = copies.stream()
+                .filter(copy -> !copy.exported()
+                        && policies.containsKey(copy.name())
+                        && copy.origin().getRetentionMs() != Long.MAX_VALUE)
+                .map(RemoteTopic::name)
+                .toList();
+        Map<String, Map<String, String>> configs = context.admin().describeConfigs(names, (name, failure) -> {});
+        names.stream()
+                .filter(name -> !CopyRetention.isRaisedLimit(
+                        TopicConfig.RETENTION_MS_CONFIG,
+                        configs.getOrDefault(name, Map.of()).getOrDefault(TopicConfig.RETENTION_MS_CONFIG, "")))
+                .forEach(policies::remove);
+    }
+
+    /** Returns the fallback limits of those {@code copies} whose records the workers may not delete. */
+    private Map<Uuid, CopyLimits> trimCopies(
+            String origin, List<RemoteTopic> copies, Map<String, TrimPolicy> policies) {
+        List<CopyPartition> partitions = copies.stream()
+                .flatMap(copy -> CopyPartition.listPartitions(copy).stream())
+                .toList();
+        Map<TopicPartition, Boundary> boundaries = new HashMap<>();
+        for (int start = 0; start < partitions.size(); start += DigestService.MAX_RANGES_PER_REQUEST) {
+            List<CopyPartition> batch = partitions.subList(
+                    start, Math.min(partitions.size(), start + DigestService.MAX_RANGES_PER_REQUEST));
+            peers.refreshEnds(batch);
+            List<CopyPartition> trimmed = batch.stream()
+                    .filter(partition -> policies.containsKey(partition.copy().name()))
+                    .toList();
+            if (!trimmed.isEmpty() && context.sites().isReachable(origin)) {
+                tryStep(origin, () -> boundaries.putAll(trimPartitions(origin, trimmed, policies)));
+            }
+        }
+        Set<String> deletableNames = boundaries.entrySet().stream()
+                .filter(entry -> !entry.getValue().isEmpty())
+                .map(entry -> entry.getKey().topic())
+                .collect(Collectors.toSet());
+        List<RemoteTopic> deniedCopies = copies.stream()
+                .filter(copy -> deleter.isDenied(copy) && deletableNames.contains(copy.name()))
+                .toList();
+        Map<Uuid, CopyLimits> limits = new HashMap<>();
+        tryStep(
+                origin,
+                () -> limits.putAll(new FallbackLimits(context)
+                        .computeLimits(deniedCopies, boundaries, createFailureHandler(origin))));
+        return limits;
+    }
+
+    private Map<TopicPartition, Boundary> trimPartitions(
+            String origin, List<CopyPartition> partitions, Map<String, TrimPolicy> policies) {
+        Map<TopicPartition, Boundary> boundaries =
+                finder.findBoundaries(partitions, policies, createFailureHandler(origin));
+        Map<CopyPartition, Long> endOffsets = new HashMap<>();
+        for (CopyPartition partition : partitions) {
+            Boundary boundary = boundaries.get(partition.getTopicPartition());
+            if (boundary != null && !boundary.isEmpty() && !deleter.isDenied(partition.copy())) {
+                endOffsets.put(partition, boundary.endOffset());
+            }
+        }
+        deleter.deleteRecords(endOffsets, createFailureHandler(origin));
+        return boundaries;
+    }
+
+    private BiConsumer<TopicPartition, KafkaException> createFailureHandler(String origin) {
+        return (partition, failure) -> failures.put(origin, partition + ": " + failure.getMessage());
+    }
+
+    private boolean tryStep(String subject, Runnable step) {
+        try {
+            step.run();
+            return true;
+        } catch (InterruptException e) {
+            throw e;
+        } catch (KafkaException e) {
+            failures.put(subject, String.valueOf(e.getMessage()));
+            return false;
+        }
+    }
+
+    private void reportFailures() {
+        failureCounts.keySet().retainAll(failures.keySet());
+        failures.forEach((subject, cause) -> {
+            LOG.info("The deletion of old records of copies is postponed ({}): {}", subject, cause);
+            if (failureCounts.merge(subject, 1, Integer::sum) >= MIN_REPORTED_FAILURE_COUNT) {
+                context.problems()
+                        .report(
+                                "copy_trimming_failed",
+                                subject,
+                                "Copies at site " + context.site()
+                                        + " keep records that their origin has deleted, and grow: " + cause,
+                                "Remove the cause; the deletion is retried.");
+            }
+        });
+        failures.clear();
+    }
+}

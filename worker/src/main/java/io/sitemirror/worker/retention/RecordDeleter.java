@@ -1,0 +1,93 @@
+package io.sitemirror.worker.retention;
+
+import io.sitemirror.worker.topic.RemoteTopic;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.PolicyViolationException;
+
+/** Deletes the first records of copies, and knows for which copies the workers lack the permission. */
+final class RecordDeleter {
+    private final Set<Uuid> permittedIds = new HashSet<>();
+    private final Set<Uuid> deniedIds = new HashSet<>();
+    private final RetentionContext context;
+
+    RecordDeleter(RetentionContext context) {
+        this.context = context;
+    }
+
+    /** Tests the permission on each of {@code copies} that is not known to have it, by a deletion of no record. */
+    void checkPermissions(Collection<RemoteTopic> copies) {
+        Set<Uuid> topicIds = copies.stream().map(RemoteTopic::topicId).collect(Collectors.toSet());
+        permittedIds.retainAll(topicIds);
+        deniedIds.retainAll(topicIds);
+        Map<CopyPartition, Long> probes = new HashMap<>();
+        copies.stream()
+                .filter(copy -> !permittedIds.contains(copy.topicId()))
+                .forEach(copy -> probes.put(new CopyPartition(copy, 0), 0L));
+        deleteRecords(probes, (partition, failure) -> {});
+        reportDenials(copies);
+    }
+
+    boolean isDenied(RemoteTopic copy) {
+        return deniedIds.contains(copy.topicId());
+    }
+
+    /** Deletes the records below {@code endOffsets}. A denial is no failure. */
+    void deleteRecords(Map<CopyPartition, Long> endOffsets, BiConsumer<TopicPartition, KafkaException> onFailure) {
+        Map<String, Uuid> topicIds = new HashMap<>();
+        Map<TopicPartition, Long> requestedOffsets = new HashMap<>();
+        endOffsets.forEach((partition, endOffset) -> {
+            // The request names no topic ID, and the offsets are wrong for a copy that has been created again.
+            RemoteTopic current =
+                    context.catalog().get().remoteTopics().get(partition.copy().name());
+            if (current != null && current.topicId().equals(partition.copy().topicId())) {
+                topicIds.put(current.name(), current.topicId());
+                requestedOffsets.put(partition.getTopicPartition(), endOffset);
+            }
+        });
+        context.admin()
+                .deleteRecords(requestedOffsets, (partition, failure) -> {
+                    if (failure instanceof AuthorizationException) {
+                        setPermitted(topicIds.getOrDefault(partition.topic(), Uuid.ZERO_UUID), false);
+                    } else if (!(failure instanceof PolicyViolationException)) {
+                        // A policy violation means that the copy is only compacted, until the leader has altered it.
+                        onFailure.accept(partition, failure);
+                    }
+                })
+                .forEach(partition -> setPermitted(topicIds.getOrDefault(partition.topic(), Uuid.ZERO_UUID), true));
+    }
+
+    private void setPermitted(Uuid topicId, boolean permitted) {
+        (permitted ? permittedIds : deniedIds).add(topicId);
+        (permitted ? deniedIds : permittedIds).remove(topicId);
+    }
+
+    private void reportDenials(Collection<RemoteTopic> copies) {
+        Map<String, List<String>> namesByOrigin = copies.stream()
+                .filter(this::isDenied)
+                .collect(Collectors.groupingBy(
+                        copy -> copy.origin().site(),
+                        TreeMap::new,
+                        Collectors.mapping(RemoteTopic::name, Collectors.toList())));
+        namesByOrigin.forEach((origin, names) -> context.problems()
+                .report(
+                        "copy_deletion_denied",
+                        origin,
+                        ("The workers of site %s may not delete records of %d copies, such as %s. These follow their"
+                                        + " origins only through retention limits, which also apply while no worker runs.")
+                                .formatted(context.site(), names.size(), Collections.min(names)),
+                        "Grant the workers Delete on the topic prefix '" + origin + ".'."));
+    }
+}
