@@ -1,6 +1,6 @@
 # An adoption skipped the first records of a recreated origin
 
-Partly fixed. **Found by** reading the documents.
+**Found by** reading the documents.
 
 **Symptom.** An origin is recreated after MirrorMaker 2's last progress. Copying resumed at the old topic's offset, and skipped the new topic's records below it.
 
@@ -45,3 +45,16 @@ A producer may give that record any timestamp in either, so all logs can be equa
 equal an old origin that retains longer than its remote topic. A reloaded origin whose records below the progress end like the adopted ones equals an origin that MirrorMaker 2 copied from a later offset.
 In each pair, resuming skips records in the first history, and starting again duplicates them in the second. MirrorMaker 2's own offset syncs might separate the second pair; reading them was not attempted.
 `copiesARecreatedOriginFromItsStartIfRetentionHasEmptiedTheRemoteTopic` and `copiesTheEarlierRecordsOfAnOriginThatWasReloadedWithTheAdoptedOnes` are expected to fail.
+
+**The operator decides.** Each rule above chose one side of a pair that the logs cannot separate, and was wrong for the other: three known issues, two of them silent losses.
+The rules on the time of the progress are deleted, with the stored field. Workers now resume only if the adopted records include the origin's last record below the progress,
+and nothing suggests that earlier ones are missing. They copy again only if the adopted records provably lack it. Everything else waits for `migration.resume` or `migration.recopy`.
+
+| Option | Verdict |
+|---|---|
+| Always require the origin's first record among the adopted ones | Both topics delete by segments, so about half of the partitions of an ordinary migration would wait (an estimate). It is required only after a kill. |
+| Copy again whenever the evidence is missing | It breaks exactly-once for the common history, in which nothing was recreated. |
+| A command that stores the choice in the catalog | More code than two lists in the file that the operator is editing anyway. |
+
+The probe runs again at each takeover until the partition has a copied record. It therefore waits only while `adopt-topics` is set; otherwise an idle partition could stop weeks after the migration.
+One history remains that no evidence of this kind shows: an origin that is reloaded so that an equal record, with an equal timestamp, has the same offset just below the progress, while other offsets differ.

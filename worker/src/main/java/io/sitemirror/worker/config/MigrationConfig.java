@@ -20,7 +20,28 @@ public record MigrationConfig(
         @Setting(
                 description = "The flows to adopt that did not run in dedicated mode under the default names.",
                 defaultValue = "[]")
-        List<MirrorMakerConnector> connectors) {
+        List<MirrorMakerConnector> connectors,
+
+        @Setting(
+                description =
+                        "Copies that continue at MirrorMaker 2's progress if their [adoption is ambiguous](migration.md#ambiguous-adoptions).",
+                topicPattern = true,
+                defaultValue = "[]")
+        List<NamePattern> resume,
+
+        @Setting(
+                description =
+                        "Copies that start again at their origin's first record in that case. It takes precedence over `resume`.",
+                topicPattern = true,
+                defaultValue = "[]")
+        List<NamePattern> recopy) {
+    /** What happens to a copy whose records do not show that MirrorMaker 2's progress belongs to its origin. */
+    public enum AdoptionChoice {
+        WAIT,
+        RESUME,
+        RECOPY
+    }
+
     public MigrationConfig {
         Set<List<String>> flows = new HashSet<>();
         for (MirrorMakerConnector connector : connectors) {
@@ -30,6 +51,17 @@ public record MigrationConfig(
             }
         }
     }
+
+    /** An idle copy is examined again at each takeover, so the end of a migration also ends the waiting. */
+    public AdoptionChoice getAdoptionChoice(String copyName) {
+        if (recopy.stream().anyMatch(pattern -> pattern.matches(copyName))) {
+            return AdoptionChoice.RECOPY;
+        }
+        return adoptTopics && resume.stream().noneMatch(pattern -> pattern.matches(copyName))
+                ? AdoptionChoice.WAIT
+                : AdoptionChoice.RESUME;
+    }
+
     /** Returns whether either setting is on, which shows that a topic named {@code heartbeats} is MirrorMaker 2's. */
     public boolean isEnabled() {
         return adoptTopics || compatibilityTopics;

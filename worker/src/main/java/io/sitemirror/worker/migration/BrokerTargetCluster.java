@@ -182,7 +182,7 @@ final class BrokerTargetCluster implements TargetCluster {
                     throw new TimeoutException("Cannot read MirrorMaker 2's offset topic to its end");
                 }
                 for (ConsumerRecord<byte[], byte[]> record : consumer.poll(POLL_TIMEOUT)) {
-                    progress.applyRecord(record.key(), record.value(), record.timestamp());
+                    progress.applyRecord(record.key(), record.value());
                     progressNanos = System.nanoTime();
                 }
             }

@@ -109,29 +109,18 @@ public final class MirrorMakerAdopter implements CopyAdopter {
         // A topic that starts with origin headers is SiteMirror's own copy, to which the progress does not apply.
         return logs.stream().allMatch(LogOffsets::isEmpty)
                         || cluster.containsForeignRecords(candidate.name(), logs.size())
-                ? new Adopted(completePrefixes(candidate, prefixes, progress))
+                ? new Adopted(completePrefixes(candidate, prefixes))
                 : null;
     }
 
-    private Map<Integer, AdoptedPrefix> completePrefixes(
-            Candidate candidate, Map<Integer, AdoptedPrefix> prefixes, StoredProgress progress) {
+    private Map<Integer, AdoptedPrefix> completePrefixes(Candidate candidate, Map<Integer, AdoptedPrefix> prefixes) {
         Map<Integer, Long> timestamps = cluster.findMaxTimestamps(candidate.name(), prefixes.keySet());
         Map<TopicPartition, Long> copiedStartOffsets = cluster.findCopiedStartOffsets(
                 streamPartitions(candidate).toList(), candidate.origin().topicId());
-        prefixes.replaceAll((index, prefix) -> {
-            long maxTimestamp = timestamps.getOrDefault(index, -1L);
-            // Progress is stored after its records were produced, so its time bounds those that retention has deleted.
-            long progressMs =
-                    progress.getTimestamp(new TopicPartition(candidate.origin().name(), index));
-            return new AdoptedPrefix(
-                    copiedStartOffsets.getOrDefault(
-                            new TopicPartition(candidate.name(), index), prefix.copyEndOffset()),
-                    prefix.originEnd(),
-                    maxTimestamp < 0 && progressMs >= 0
-                            ? progressMs + BrokerTargetCluster.MAX_CLOCK_SKEW.toMillis()
-                            : maxTimestamp,
-                    progressMs);
-        });
+        prefixes.replaceAll((index, prefix) -> new AdoptedPrefix(
+                copiedStartOffsets.getOrDefault(new TopicPartition(candidate.name(), index), prefix.copyEndOffset()),
+                prefix.originEnd(),
+                timestamps.getOrDefault(index, -1L)));
         return Map.copyOf(prefixes);
     }
 

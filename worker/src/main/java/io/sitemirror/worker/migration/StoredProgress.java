@@ -22,7 +22,6 @@ final class StoredProgress {
     private static final ObjectMapper JSON = new ObjectMapper();
 
     private final Map<TopicPartition, Long> nextOffsets = new HashMap<>();
-    private final Map<TopicPartition, Long> timestamps = new HashMap<>();
     private final String originSite;
     private final String connectorName;
 
@@ -32,7 +31,7 @@ final class StoredProgress {
     }
 
     /** Applies the next record. A tombstone or an unreadable value removes the partition's progress. */
-    void applyRecord(byte @Nullable [] key, byte @Nullable [] value, long timestamp) {
+    void applyRecord(byte @Nullable [] key, byte @Nullable [] value) {
         JsonNode keyNode = parseJson(key);
         JsonNode source = keyNode.path(1);
         if (!keyNode.path(0).asText().equals(connectorName)
@@ -45,7 +44,6 @@ final class StoredProgress {
         JsonNode offset = parseJson(value).path("offset");
         if (offset.isIntegralNumber() && offset.longValue() >= 0) {
             nextOffsets.put(partition, offset.longValue() + 1);
-            timestamps.put(partition, timestamp);
         } else {
             nextOffsets.remove(partition);
         }
@@ -55,11 +53,6 @@ final class StoredProgress {
     @Nullable
     Long findNextOffset(TopicPartition originPartition) {
         return nextOffsets.get(originPartition);
-    }
-
-    /** Returns the time at which the progress was stored, or -1. */
-    long getTimestamp(TopicPartition originPartition) {
-        return timestamps.getOrDefault(originPartition, -1L);
     }
 
     /** Returns the record that makes the flow resume at {@code nextOffset}. Kafka Connect compares the bytes of keys, so their order of fields is fixed. */

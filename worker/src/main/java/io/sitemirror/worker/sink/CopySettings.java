@@ -1,6 +1,8 @@
 package io.sitemirror.worker.sink;
 
+import io.sitemirror.worker.config.MigrationConfig.AdoptionChoice;
 import io.sitemirror.worker.config.StartPosition;
+import io.sitemirror.worker.sink.divergence.AdoptionProbe;
 import io.sitemirror.worker.topic.CopyRetention;
 import io.sitemirror.worker.topic.RemoteTopic;
 
@@ -17,15 +19,18 @@ record CopySettings(
         boolean configured,
         boolean paused,
         StartPosition start,
+        AdoptionChoice adoptionChoice,
         long retentionMs,
         long retentionBytes,
         long tombstoneRetentionMs) {
-    static CopySettings create(RemoteTopic topic, boolean configured, boolean paused, StartPosition start) {
+    static CopySettings create(
+            RemoteTopic topic, boolean configured, boolean paused, StartPosition start, AdoptionChoice adoptionChoice) {
         return new CopySettings(
                 topic,
                 configured,
                 paused || topic.aclsMissing(),
                 start,
+                adoptionChoice,
                 topic.origin().getRetentionMs(),
                 topic.origin().getRetentionBytes(),
                 CopyRetention.getTombstoneRetentionMs(topic.origin()));
@@ -39,6 +44,10 @@ record CopySettings(
     /** Returns whether records may be requested from peers, which also hold deleted topics. */
     boolean isEnabledForPeers() {
         return configured && !paused;
+    }
+
+    AdoptionProbe.Settings getAdoptionSettings() {
+        return new AdoptionProbe.Settings(start.equals(StartPosition.EARLIEST), adoptionChoice);
     }
 
     /** A partition that is added to a mirrored topic has no history to skip. */

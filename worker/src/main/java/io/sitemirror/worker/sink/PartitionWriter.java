@@ -3,7 +3,7 @@ package io.sitemirror.worker.sink;
 import static java.util.Objects.requireNonNull;
 
 import io.sitemirror.client.OriginPartition;
-import io.sitemirror.worker.config.StartPosition;
+import io.sitemirror.worker.config.MigrationConfig.AdoptionChoice;
 import io.sitemirror.worker.feed.GuardedFeed;
 import io.sitemirror.worker.feed.OriginFeed;
 import io.sitemirror.worker.feed.RecordFingerprint;
@@ -504,7 +504,7 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
         AdoptedPrefix prefix =
                 adoptionProbed ? null : settings.topic().adoptedPrefixes().get(partition.partition());
         return prefix != null
-                        && prefix.maxTimestamp() >= 0
+                        && (prefix.maxTimestamp() >= 0 || settings.adoptionChoice() != AdoptionChoice.RESUME)
                         && isEnabled()
                         && prefix.originEnd()
                                 .topicId()
@@ -517,7 +517,7 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
     private void probeAdoption(AdoptedPrefix prefix) {
         state = State.PROBING;
         operation = new AdoptionProbe(
-                createSearchScope(), prefix, settings.start().equals(StartPosition.EARLIEST), start -> {
+                createSearchScope(), prefix, () -> settings.getAdoptionSettings(), context.problems(), start -> {
                     state = State.IDLE;
                     adoptionProbed = start.isEmpty();
                     if (start.isPresent()) {

@@ -169,7 +169,8 @@ final class SinkTask {
                 addObservedHistory(topic),
                 TopicNames.isCopiedTo(config.get(), site, origin),
                 rule.paused() || heldCopies.contains(topic),
-                rule.start());
+                rule.start(),
+                config.get().migration().getAdoptionChoice(topic.name()));
         for (int index = 0; index < topic.partitionCount(); index++) {
             SinkShardId shard =
                     new SinkShardId(origin.site(), SiteAssignment.getShard(origin.name(), index, shardCount));

@@ -9,13 +9,8 @@ import io.sitemirror.client.OriginPosition;
  * @param copyEndOffset the local offset after it
  * @param originEnd the origin position up to which it is complete
  * @param maxTimestamp no record of it had a later timestamp at the origin; -1 if that is unknown
- * @param progressTimestamp when that replicator stored {@code originEnd}; -1 if that is unknown
  */
-public record AdoptedPrefix(long copyEndOffset, OriginPosition originEnd, long maxTimestamp, long progressTimestamp) {
-    public AdoptedPrefix(long copyEndOffset, OriginPosition originEnd, long maxTimestamp) {
-        this(copyEndOffset, originEnd, maxTimestamp, -1);
-    }
-
+public record AdoptedPrefix(long copyEndOffset, OriginPosition originEnd, long maxTimestamp) {
     public AdoptedPrefix(long copyEndOffset, OriginPosition originEnd) {
         this(copyEndOffset, originEnd, -1);
     }

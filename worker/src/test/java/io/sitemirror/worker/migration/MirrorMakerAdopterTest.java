@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
 class MirrorMakerAdopterTest implements TargetCluster {
     private static final OriginTopic ORDERS = new OriginTopic("north", "orders", Uuid.ONE_UUID, 2, Map.of());
     private static final Decision ADOPTED =
-            new Adopted(Map.of(0, new AdoptedPrefix(10, new OriginPosition(Uuid.ONE_UUID, -1, 100), 5_000, 20_000)));
+            new Adopted(Map.of(0, new AdoptedPrefix(10, new OriginPosition(Uuid.ONE_UUID, -1, 100), 5_000)));
 
     private final LogOffsets[] logs = {new LogOffsets(0, 10, 10), new LogOffsets(0, 0, 0)};
     private final StoredProgress progress = new StoredProgress("north", "MirrorSourceConnector");
@@ -39,7 +39,7 @@ class MirrorMakerAdopterTest implements TargetCluster {
         storeProgress("north", 0, "{\"offset\":50}");
         storeProgress("north", 0, "{\"offset\":99}");
         storeProgress("east", 0, "{\"offset\":500}");
-        progress.applyRecord("not JSON".getBytes(UTF_8), null, -1);
+        progress.applyRecord("not JSON".getBytes(UTF_8), null);
     }
 
     @Test
@@ -112,15 +112,6 @@ class MirrorMakerAdopterTest implements TargetCluster {
         assertThat(inspectTwice()).isEqualTo(ADOPTED);
     }
 
-    @Test
-    void timeOfTheProgressBoundsTheTimestampsOfAnEmptiedTopic() {
-        logs[0] = new LogOffsets(10, 10, 10);
-        maxTimestamp = -1;
-        assertThat(inspectTwice())
-                .isEqualTo(new Adopted(Map.of(
-                        0, new AdoptedPrefix(10, new OriginPosition(Uuid.ONE_UUID, -1, 100), 3_620_000, 20_000))));
-    }
-
     @Override
     public Map<TopicPartition, Long> findCopiedStartOffsets(List<TopicPartition> partitions, Uuid originTopicId) {
         return copiedStartOffsets;
@@ -155,7 +146,7 @@ class MirrorMakerAdopterTest implements TargetCluster {
     private void storeProgress(String cluster, int partition, String value) {
         String key = "[\"MirrorSourceConnector\",{\"cluster\":\"%s\",\"partition\":%d,\"topic\":\"orders\"}]"
                 .formatted(cluster, partition);
-        progress.applyRecord(key.getBytes(UTF_8), value == null ? null : value.getBytes(UTF_8), 20_000);
+        progress.applyRecord(key.getBytes(UTF_8), value == null ? null : value.getBytes(UTF_8));
     }
 
     private Decision inspectTwice() {

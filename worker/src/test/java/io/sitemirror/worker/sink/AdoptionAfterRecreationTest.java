@@ -1,12 +1,12 @@
 package io.sitemirror.worker.sink;
 
-import static io.sitemirror.testing.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.sink.status.PartitionProblems;
 import io.sitemirror.worker.status.Problem;
+import io.sitemirror.worker.testing.TestConfigs;
 import io.sitemirror.worker.topic.AdoptedPrefix;
 import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
@@ -27,6 +27,7 @@ class AdoptionAfterRecreationTest extends LinkedSinkScenario {
     @BeforeEach
     void adoptCopy() {
         createTopic("delete");
+        setMigration("");
         copy.appendRecords(createRecords(200, 100));
         OriginPosition progress = new OriginPosition(origin.getTopicId(), OriginPosition.UNKNOWN_EPOCH, 200);
         RemoteTopic topic = target.catalog
@@ -73,6 +74,7 @@ class AdoptionAfterRecreationTest extends LinkedSinkScenario {
         for (int index = 0; index < 202; index++) {
             origin.appendRecords(createRecords(1, index == offset ? 500 : 100));
         }
+        copy.deleteRecordsBefore(offset + 1);
 
         runSink();
 
@@ -124,7 +126,7 @@ class AdoptionAfterRecreationTest extends LinkedSinkScenario {
     }
 
     @Test
-    void continuesIfCompactionHasRemovedTheLastTombstoneFromTheRemoteTopic() {
+    void waitsIfCompactionHasRemovedTheLastTombstoneFromTheRemoteTopic() {
         List<LogRecord> tombstone = List.of(new LogRecord(0, 50, ByteBuffer.allocate(1), null, new Header[0]));
         origin.appendRecords(createRecords(199, 100));
         origin.appendRecords(tombstone);
@@ -133,25 +135,41 @@ class AdoptionAfterRecreationTest extends LinkedSinkScenario {
         copy.compact(record -> record.key() != null);
         setPrefix(201, 100);
 
-        runSink();
+        assertWaitsForChoice("resume", 2);
+    }
 
-        assertThat(target.getCopiedHeaders(0)).hasSize(2);
+    /** The origin is the same or recreated, and its producers choose the timestamps. */
+    @ParameterizedTest
+    @CsvSource({"99, recopy, 208", "99, resume, 8", "9000000, recopy, 208", "9000000, resume, 8"})
+    void waitsIfRetentionHasEmptiedTheRemoteTopic(long timestamp, String choice, int expectedCount) {
+        origin.appendRecords(createRecords(208, timestamp));
+        copy.deleteRecordsBefore(200);
+        setPrefix(200, -1);
+
+        assertWaitsForChoice(choice, expectedCount);
     }
 
     @Test
-    void copiesARecreatedOriginFromItsStartIfRetentionHasEmptiedTheRemoteTopic() {
-        origin.appendRecords(createRecords(208, 99));
+    void continuesAnEmptiedRemoteTopicIfTheOriginHasDeletedTheSameRecords() {
+        origin.appendRecords(createRecords(208, 100));
+        origin.deleteRecordsBefore(200);
         copy.deleteRecordsBefore(200);
         setPrefix(200, -1);
 
         runSink();
 
-        expectFailure(
-                "adoption-after-recreation",
-                "copied records",
-                () -> assertThat(target.getCopiedHeaders(0))
-                        .as("copied records")
-                        .hasSize(208));
+        assertThat(target.getCopiedHeaders(0)).hasSize(8);
+    }
+
+    @Test
+    void continuesAnIdleCopyAfterTheMigrationHasEnded() {
+        target.config.set(TestConfigs.createThreeSites(""));
+        origin.appendRecords(createRecords(208, 100));
+        copy.deleteRecordsBefore(200);
+
+        runSink();
+
+        assertThat(target.getCopiedHeaders(0)).hasSize(8);
     }
 
     @Test
@@ -168,31 +186,20 @@ class AdoptionAfterRecreationTest extends LinkedSinkScenario {
         assertThat(target.getCopiedHeaders(0)).hasSize(208);
     }
 
-    @Test
-    void copiesTheEarlierRecordsOfAnOriginThatWasReloadedWithTheAdoptedOnes() {
-        origin.appendRecords(createRecords(100, 50));
+    /** The origin was reloaded with earlier records and the adopted ones, or MirrorMaker 2 started at offset 100. */
+    @ParameterizedTest
+    @CsvSource({"true, recopy, 300", "false, recopy, 300", "false, resume, 100"})
+    void waitsIfTheOriginsFirstRecordWasNotAdopted(boolean equalContent, String choice, int expectedCount) {
+        origin.appendRecords(equalContent ? createRecords(100, 50) : createEarlierRecords(100));
         origin.appendRecords(createRecords(200, 100));
 
-        runSink();
-
-        expectFailure(
-                "adoption-after-recreation",
-                "earlier records",
-                () -> assertThat(copy.getRecordHistory())
-                        .as("earlier records")
-                        .anyMatch(record -> record.timestamp() == 50));
-    }
-
-    @Test
-    void copiesAReloadedOriginFromItsStartIfItsFirstRecordWasNotAdopted() {
-        origin.appendRecords(createEarlierRecords(100));
-        origin.appendRecords(createRecords(200, 100));
-        runSink();
-        assertThat(target.getCopiedHeaders(0)).hasSize(300);
+        assertWaitsForChoice(choice, expectedCount);
     }
 
     @Test
     void continuesAfterACleanStopOfAMirrorMakerThatStartedLate() {
+        target.config.set(TestConfigs.createThreeSites(
+                "migration: {adopt-topics: true}\ntopics: {rules: [{pattern: orders, start: latest}]}"));
         origin.appendRecords(createEarlierRecords(100));
         origin.appendRecords(createRecords(99, 100));
         origin.appendRecords(createRecords(3, 110));
@@ -212,39 +219,24 @@ class AdoptionAfterRecreationTest extends LinkedSinkScenario {
         assertThat(target.getCopiedHeaders(0)).hasSize(2);
     }
 
-    /** It copied origin offsets 100 to 299, so only those after its progress may repeat. */
-    @Test
-    void continuesAfterAKilledMirrorMakerThatStartedLate() {
-        origin.appendRecords(createEarlierRecords(100));
-        origin.appendRecords(createRecords(200, 100));
-        runSink();
-        expectFailure(
-                "adoption-after-recreation",
-                "records below the progress",
-                () -> assertThat(target.getCopiedHeaders(0))
-                        .as("records below the progress")
-                        .noneMatch(header -> header.offset() >= 100 && header.offset() < 200));
-    }
-
-    /** It copied from offset 100 on, stored the progress 200 at {@code progressTimestamp}, and was killed at offset 202. */
+    /** It copied from offset 100 on, stored the progress 200, and was killed at offset 202. A reload leaves the same logs. */
     @ParameterizedTest
-    @CsvSource({"5000, 2", "10500, 2", "20000, 202", "30000, 202", "99, 202"})
-    void continuesAfterAKillIfTheProgressWasStoredBetweenItsTwoRecords(long progressTimestamp, int expectedCount) {
+    @CsvSource({"0, resume, 2", "0, recopy, 202", "50, recopy, 152"})
+    void waitsAfterAKillIfTheOriginsFirstRecordWasNotAdopted(long logStartOffset, String choice, int expectedCount) {
         origin.appendRecords(createEarlierRecords(100));
         origin.appendRecords(createRecords(99, 100));
         for (long timestamp : List.of(101L, 10_000L, 30_000L)) {
             origin.appendRecords(createRecords(1, timestamp));
             copy.appendRecords(createRecords(1, timestamp));
         }
-        setPrefix(203, 30_000, progressTimestamp);
+        origin.deleteRecordsBefore(logStartOffset);
+        setPrefix(203, 30_000);
 
-        runSink();
-
-        assertThat(target.getCopiedHeaders(0)).hasSize(expectedCount);
+        assertWaitsForChoice(choice, expectedCount);
     }
 
     @Test
-    void continuesAfterAKillIfTheOriginsFirstRecordsHaveExpired() {
+    void continuesAfterACleanStopIfTheOriginsFirstRecordsHaveExpired() {
         origin.appendRecords(createEarlierRecords(100));
         origin.appendRecords(createRecords(200, 100));
         origin.deleteRecordsBefore(50);
@@ -264,36 +256,27 @@ class AdoptionAfterRecreationTest extends LinkedSinkScenario {
         assertThat(target.getCopiedHeaders(0)).hasSize(2);
     }
 
-    @ParameterizedTest
-    @CsvSource({"100, 8", "101, 208"})
-    void comparesTheOriginOfAnEmptiedRemoteTopicWithTheTimeOfTheProgress(long timestamp, int expectedCount) {
-        origin.appendRecords(createRecords(208, timestamp));
-        copy.deleteRecordsBefore(200);
-        runSink();
+    private void assertWaitsForChoice(String choice, int expectedCount) {
+        target.startOwner();
+        target.advanceMillis(20_000);
+        assertThat(target.getCopiedHeaders(0)).isEmpty();
+        assertThat(target.problems.getProblems()).extracting(Problem::kind).containsExactly("adoption_ambiguous");
+
+        setMigration(choice + ": [" + SinkFixture.COPY + "]");
+        target.advanceMillis(20_000);
+
         assertThat(target.getCopiedHeaders(0)).hasSize(expectedCount);
+        assertThat(target.problems.getProblems()).extracting(Problem::kind).doesNotContain("adoption_ambiguous");
     }
 
-    @Test
-    void continuesAnEmptiedRemoteTopicWhoseRecordsHadFutureTimestamps() {
-        origin.appendRecords(createRecords(208, 101));
-        copy.deleteRecordsBefore(200);
-        runSink();
-        expectFailure(
-                "adoption-after-recreation",
-                "copied records",
-                () -> assertThat(target.getCopiedHeaders(0))
-                        .as("copied records")
-                        .hasSize(8));
+    private void setMigration(String settings) {
+        target.config.set(TestConfigs.createThreeSites("migration: {adopt-topics: true, " + settings + "}"));
     }
 
     private void setPrefix(long copyEndOffset, long maxTimestamp) {
-        setPrefix(copyEndOffset, maxTimestamp, -1);
-    }
-
-    private void setPrefix(long copyEndOffset, long maxTimestamp, long progressTimestamp) {
         RemoteTopic topic = target.catalog.get().remoteTopics().get(SinkFixture.COPY);
-        AdoptedPrefix prefix = new AdoptedPrefix(
-                copyEndOffset, topic.adoptedPrefixes().get(0).originEnd(), maxTimestamp, progressTimestamp);
+        AdoptedPrefix prefix =
+                new AdoptedPrefix(copyEndOffset, topic.adoptedPrefixes().get(0).originEnd(), maxTimestamp);
         target.catalog.set(new TopicCatalog(
                 true, Map.of(), Map.of(topic.name(), topic.withAdoptedPrefixes(Map.of(0, prefix))), Map.of()));
     }

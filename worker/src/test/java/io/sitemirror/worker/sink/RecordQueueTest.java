@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.config.MigrationConfig.AdoptionChoice;
 import io.sitemirror.worker.config.StartPosition;
 import io.sitemirror.worker.feed.OriginRecord;
 import io.sitemirror.worker.feed.RecordBlock;
@@ -43,7 +44,8 @@ class RecordQueueTest {
                             fixture.catalog.get().remoteTopics().get(SinkFixture.COPY),
                             true,
                             false,
-                            StartPosition.EARLIEST)),
+                            StartPosition.EARLIEST,
+                            AdoptionChoice.WAIT)),
             new CopyHistories(fixture.syncs.createRecorder(null), new TopicPartition(SinkFixture.COPY, 0)),
             0,
             () -> {});

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sitemirror.client.OriginHeader;
+import io.sitemirror.worker.config.MigrationConfig.AdoptionChoice;
 import io.sitemirror.worker.config.StartPosition;
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
@@ -218,7 +219,7 @@ class SinkTaskTest extends SinkScenario {
                 new OriginTopic("north", "orders", origin.getTopicId(), 1, Map.of("retention.ms", "1 week"));
         RemoteTopic copy = new RemoteTopic(topic, SinkFixture.COPY, origin.getTopicId(), 1, 1_000, true);
 
-        assertThat(CopySettings.create(copy, true, false, StartPosition.EARLIEST)
+        assertThat(CopySettings.create(copy, true, false, StartPosition.EARLIEST, AdoptionChoice.WAIT)
                         .retentionMs())
                 .isEqualTo(Long.MAX_VALUE);
     }

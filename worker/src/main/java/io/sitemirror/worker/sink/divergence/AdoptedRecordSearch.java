@@ -18,50 +18,53 @@ import org.apache.kafka.common.KafkaException;
 final class AdoptedRecordSearch implements LogListener, Cancellable {
     private static final long FIRST_WINDOW_OFFSET_COUNT = 100;
 
-    /** A current MirrorMaker 2 has copied a record within this time. */
-    private static final long MAX_COPY_DELAY_MS = 1_000;
+    /** Where the prefix has the record. */
+    enum Result {
+        /** It is the last one of the searched offsets. */
+        LAST,
+        /** Other records follow it. */
+        FOLLOWED,
+        /** The prefix shows that it never had the record. */
+        ABSENT,
+        /** Retention or compaction may have removed it. */
+        UNKNOWN
+    }
 
     private final SearchScope scope;
     private final AdoptedPrefix prefix;
+    private final long endOffset;
     private final OriginRecord expected;
-    private final Consumer<Boolean> onResult;
+    private final boolean expectedAtStart;
+    private final Consumer<Result> onResult;
     private Cancellable cursor = () -> {};
     private long windowStartOffset;
     private long windowEndOffset;
     private long recordCount;
-    private long laterWindowsRecordCount;
     private long markerCount;
     private long maxTimestamp = -1;
+    private long lastRecordOffset = -1;
     private boolean newerValueFound;
-    private boolean contentFound;
-    private boolean recordFound;
-    private boolean laterRecordFound;
 
-    /** The timestamp of the record after the found one or, until that is read, after the current window. */
-    private long nextTimestamp = -1;
+    /** The last offset with the expected key and value, and the last that also has its timestamp. */
+    private long contentOffset = -1;
 
-    private long windowFirstTimestamp = -1;
+    private long recordOffset = -1;
 
-    /** {@code onResult} receives true only if the prefix has records, and shows that it never had {@code expected}. */
-    AdoptedRecordSearch(SearchScope scope, AdoptedPrefix prefix, OriginRecord expected, Consumer<Boolean> onResult) {
+    /** Searches the offsets below {@code endOffset}. If {@code expectedAtStart}, any deletion may have removed the record. */
+    AdoptedRecordSearch(
+            SearchScope scope,
+            AdoptedPrefix prefix,
+            long endOffset,
+            OriginRecord expected,
+            boolean expectedAtStart,
+            Consumer<Result> onResult) {
         this.scope = scope;
         this.prefix = prefix;
+        this.endOffset = endOffset;
         this.expected = expected;
+        this.expectedAtStart = expectedAtStart;
         this.onResult = onResult;
-        openWindow(prefix.copyEndOffset());
-    }
-
-    /** Returns whether the prefix continues after the record, which it does not after a clean stop of MirrorMaker 2. */
-    boolean hasLaterRecord() {
-        return laterRecordFound || (recordFound && laterWindowsRecordCount > 0);
-    }
-
-    /** Returns whether the progress was stored between the record and the next one, and the prefix continues after that time, as after a kill. */
-    boolean matchesProgressTime() {
-        long progressTimestamp = prefix.progressTimestamp();
-        return progressTimestamp >= Math.max(0, expected.timestamp())
-                && progressTimestamp < nextTimestamp + MAX_COPY_DELAY_MS
-                && progressTimestamp < prefix.maxTimestamp();
+        openWindow(endOffset);
     }
 
     @Override
@@ -74,9 +77,7 @@ final class AdoptedRecordSearch implements LogListener, Cancellable {
         chunk.batches().stream()
                 .filter(batch -> batch.baseOffset() < windowEndOffset)
                 .forEach(this::compareBatch);
-        if (recordFound) {
-            finishSearch(false);
-        } else if (chunk.nextPosition().offset() >= windowEndOffset) {
+        if (chunk.nextPosition().offset() >= windowEndOffset) {
             finishWindow(chunk.logStartOffset());
         }
     }
@@ -88,7 +89,7 @@ final class AdoptedRecordSearch implements LogListener, Cancellable {
 
     @Override
     public void onTruncation(long previousOffset, LogPosition divergence) {
-        finishSearch(false);
+        finishSearch(Result.UNKNOWN);
     }
 
     @Override
@@ -96,13 +97,10 @@ final class AdoptedRecordSearch implements LogListener, Cancellable {
         scope.onError().accept(error);
     }
 
-    private void openWindow(long endOffset) {
+    private void openWindow(long nextEndOffset) {
         cursor.cancel();
-        windowEndOffset = endOffset;
-        laterWindowsRecordCount = recordCount;
-        nextTimestamp = windowFirstTimestamp;
-        windowStartOffset =
-                Math.max(0, endOffset - Math.max(FIRST_WINDOW_OFFSET_COUNT, prefix.copyEndOffset() - endOffset));
+        windowEndOffset = nextEndOffset;
+        windowStartOffset = Math.max(0, nextEndOffset - Math.max(FIRST_WINDOW_OFFSET_COUNT, endOffset - nextEndOffset));
         cursor = scope.reader()
                 .openCursor(
                         scope.copy(), LogPosition.ofOffset(windowStartOffset), IsolationLevel.READ_UNCOMMITTED, this);
@@ -115,39 +113,44 @@ final class AdoptedRecordSearch implements LogListener, Cancellable {
             for (LogRecord record = records.readNext();
                     record != null && record.offset() < windowEndOffset;
                     record = records.readNext()) {
-                if (recordCount++ == laterWindowsRecordCount) {
-                    windowFirstTimestamp = record.timestamp();
-                }
-                if (recordFound && !laterRecordFound) {
-                    laterRecordFound = true;
-                    nextTimestamp = record.timestamp();
-                }
+                recordCount++;
+                lastRecordOffset = Math.max(lastRecordOffset, record.offset());
                 if (Objects.equals(record.key(), expected.key())) {
-                    newerValueFound |= record.key() != null && record.timestamp() > expected.timestamp();
-                    if (Objects.equals(record.value(), expected.value())) {
-                        contentFound = true;
-                        // Kafka Connect replaces a missing timestamp with the current time.
-                        recordFound |= record.timestamp() == expected.timestamp() || expected.timestamp() < 0;
-                    }
+                    compareValue(record);
                 }
+            }
+        }
+    }
+
+    private void compareValue(LogRecord record) {
+        newerValueFound |= record.key() != null && record.timestamp() > expected.timestamp();
+        if (Objects.equals(record.value(), expected.value())) {
+            contentOffset = Math.max(contentOffset, record.offset());
+            // Kafka Connect replaces a missing timestamp with the current time.
+            if (record.timestamp() == expected.timestamp() || expected.timestamp() < 0) {
+                recordOffset = Math.max(recordOffset, record.offset());
             }
         }
     }
 
     private void finishWindow(long logStartOffset) {
         // The stored timestamp has a margin if the topic replaced the origin's timestamps with its append times.
-        if (contentFound && prefix.maxTimestamp() > maxTimestamp) {
-            finishSearch(false);
+        long foundOffset = recordOffset < 0 && prefix.maxTimestamp() > maxTimestamp ? contentOffset : recordOffset;
+        if (foundOffset >= 0) {
+            finishSearch(foundOffset == lastRecordOffset ? Result.LAST : Result.FOLLOWED);
         } else if (windowStartOffset > logStartOffset) {
             openWindow(windowStartOffset);
         } else {
-            boolean compacted = recordCount + markerCount < prefix.copyEndOffset() - logStartOffset;
-            finishSearch(recordCount > 0 && !(compacted && (newerValueFound || expected.value() == null)));
+            boolean compacted = recordCount + markerCount < endOffset - logStartOffset;
+            boolean mayBeRemoved = recordCount == 0
+                    || (logStartOffset > 0 && (expectedAtStart || expected.timestamp() < maxTimestamp))
+                    || (compacted && (expectedAtStart || newerValueFound || expected.value() == null));
+            finishSearch(mayBeRemoved ? Result.UNKNOWN : Result.ABSENT);
         }
     }
 
-    private void finishSearch(boolean absent) {
+    private void finishSearch(Result result) {
         cancel();
-        onResult.accept(absent);
+        onResult.accept(result);
     }
 }

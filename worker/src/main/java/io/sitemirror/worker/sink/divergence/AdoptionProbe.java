@@ -1,39 +1,67 @@
 package io.sitemirror.worker.sink.divergence;
 
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.config.MigrationConfig.AdoptionChoice;
 import io.sitemirror.worker.feed.OriginRecord;
 import io.sitemirror.worker.feed.PackedRecords;
 import io.sitemirror.worker.feed.RecordBlock;
 import io.sitemirror.worker.runtime.Cancellable;
+import io.sitemirror.worker.sink.divergence.AdoptedRecordSearch.Result;
+import io.sitemirror.worker.status.ProblemRegistry;
 import io.sitemirror.worker.topic.AdoptedPrefix;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds whether the origin's last record below an adopted prefix's end is missing from the prefix. The progress
- * then belongs to a deleted topic, and the result is the origin's start. See journal/bug-adoption-after-recreation.md.
+ * Finds whether the progress of an adopted prefix belongs to the current origin topic. MirrorMaker 2 stores no topic ID, so
+ * the origin's records are the only evidence. The result is empty to resume at the progress, or the origin's start.
+ *
+ * <pre>
+ * The origin's last record below the progress    Result
+ * does not exist                                 resume, which skips nothing
+ * is absent from the prefix                      start again, because the prefix holds other records
+ * is the last adopted one, as after a clean stop resume, unless the prefix never had the origin's offset 0
+ * has adopted successors, as after a kill        resume, if the prefix has the origin's first record too
+ * </pre>
+ *
+ * Every other case fits both the same topic and a recreated one, so the operator decides.
  */
 public final class AdoptionProbe implements Cancellable {
     /** The last offsets may hold markers, aborted records or compaction gaps. */
     private static final long WINDOW_OFFSET_COUNT = 100;
 
+    private static final String PROBLEM_KIND = "adoption_ambiguous";
+    private static final Duration CHOICE_POLL_INTERVAL = Duration.ofSeconds(1);
+
+    /**
+     * What the configuration says about the copy.
+     *
+     * @param startsAtEarliest whether the copy must have the origin's first records
+     */
+    public record Settings(boolean startsAtEarliest, AdoptionChoice choice) {}
+
     private final SearchScope scope;
     private final AdoptedPrefix prefix;
+    private final Supplier<Settings> settings;
+    private final ProblemRegistry problems;
     private final Consumer<Optional<OriginPosition>> onResult;
-    private final boolean startsAtEarliest;
     private Cancellable operation;
 
     public AdoptionProbe(
             SearchScope scope,
             AdoptedPrefix prefix,
-            boolean startsAtEarliest,
+            Supplier<Settings> settings,
+            ProblemRegistry problems,
             Consumer<Optional<OriginPosition>> onResult) {
         this.scope = scope;
         this.prefix = prefix;
-        this.startsAtEarliest = startsAtEarliest;
+        this.settings = settings;
+        this.problems = problems;
         this.onResult = onResult;
-        operation = new Window(prefix.originEnd().offset());
+        operation = new LastRecordProbe(prefix.originEnd().offset());
     }
 
     @Override
@@ -41,63 +69,110 @@ public final class AdoptionProbe implements Cancellable {
         operation.cancel();
     }
 
-    private void onLastRecordSearched(boolean absent) {
-        if (startsAtEarliest
-                && operation instanceof AdoptedRecordSearch search
-                && search.hasLaterRecord()
-                && !search.matchesProgressTime()) {
-            operation = new FirstRecord();
-        } else {
-            reportResult(absent);
+    private void onLastRecordSearched(Result result) {
+        switch (result) {
+            case ABSENT -> reportResult(true);
+            case UNKNOWN -> waitForChoice("Retention or compaction has removed its last copied record");
+            case FOLLOWED -> operation = new FirstRecordProbe(false);
+            case LAST -> {
+                if (settings.get().startsAtEarliest()) {
+                    operation = new FirstRecordProbe(true);
+                } else {
+                    reportResult(false);
+                }
+            }
         }
     }
 
-    private void reportResult(boolean absent) {
-        onResult.accept(absent ? Optional.of(prefix.getOriginStart()) : Optional.empty());
+    private void waitForChoice(String evidence) {
+        String subject = scope.copy().topicPartition().toString();
+        Cancellable poll = scope.scheduler().scheduleRepeatedly(CHOICE_POLL_INTERVAL, this::applyChoice);
+        operation = () -> {
+            poll.cancel();
+            problems.clear(PROBLEM_KIND, subject);
+        };
+        if (!applyChoice()) {
+            problems.report(
+                    PROBLEM_KIND,
+                    subject,
+                    evidence + ", so MirrorMaker 2's progress, offset "
+                            + prefix.originEnd().offset() + ", may belong to a former topic. Nothing is copied.",
+                    "If the origin was recreated after MirrorMaker 2 had begun, add "
+                            + scope.copy().topic() + " to migration.recopy. Otherwise add it to migration.resume.");
+        }
     }
 
-    /** Compares the key and value at offset 0 of both logs, which differ if the adopted records were loaded into a new origin after earlier ones. */
-    private final class FirstRecord extends OriginProbe {
-        FirstRecord() {
+    /** Returns whether the configuration has a choice. */
+    private boolean applyChoice() {
+        AdoptionChoice choice = settings.get().choice();
+        if (choice != AdoptionChoice.WAIT) {
+            cancel();
+            reportResult(choice == AdoptionChoice.RECOPY);
+        }
+        return choice != AdoptionChoice.WAIT;
+    }
+
+    private void reportResult(boolean startsAgain) {
+        onResult.accept(startsAgain ? Optional.of(prefix.getOriginStart()) : Optional.empty());
+    }
+
+    /** Looks for the origin's first record, which the prefix lacks if the adopted records were loaded into a new origin after earlier ones. */
+    private final class FirstRecordProbe extends OriginProbe {
+        private final boolean stoppedCleanly;
+
+        FirstRecordProbe(boolean stoppedCleanly) {
             super(scope, prefix.getOriginStart(), onResult);
+            this.stoppedCleanly = stoppedCleanly;
         }
 
         @Override
         public void onBlock(RecordBlock block) {
-            if (block.records().size() == 0 || block.records().getOffset(0) > 0) {
-                finishProbe(Optional.empty());
+            if (block.records().size() == 0) {
+                skipBlock(block);
                 return;
             }
             OriginRecord firstRecord = block.records().get(0);
             cancel();
-            searchContent(firstRecord, 1, differs -> {
-                if (differs) {
-                    // The remote topic can start with the records of an origin that MirrorMaker 2 saw being replaced.
-                    searchContent(firstRecord, prefix.copyEndOffset(), AdoptionProbe.this::reportResult);
-                } else {
+            // The first offsets usually suffice. A prefix can also start with the records of a former origin.
+            searchRecord(firstRecord, Math.min(WINDOW_OFFSET_COUNT, prefix.copyEndOffset()), result -> {
+                if (isSufficient(result)) {
                     reportResult(false);
+                } else {
+                    searchRecord(firstRecord, prefix.copyEndOffset(), this::onPrefixSearched);
                 }
             });
         }
 
-        /** A prefix with an unlimited timestamp is searched by key and value only. */
-        private void searchContent(OriginRecord record, long copyEndOffset, Consumer<Boolean> onAbsence) {
-            operation = new AdoptedRecordSearch(
-                    scope, new AdoptedPrefix(copyEndOffset, prefix.originEnd(), Long.MAX_VALUE), record, onAbsence);
-        }
-
         @Override
         public void onRecordsLost(long firstLostOffset, OriginPosition nextPosition) {
-            finishProbe(Optional.empty());
+            if (stoppedCleanly) {
+                finishProbe(Optional.empty());
+            }
+        }
+
+        private void onPrefixSearched(Result result) {
+            if (isSufficient(result)) {
+                reportResult(false);
+            } else {
+                waitForChoice("The adopted records do not include the origin's first record");
+            }
+        }
+
+        private boolean isSufficient(Result result) {
+            return result == Result.LAST || result == Result.FOLLOWED || (result == Result.UNKNOWN && stoppedCleanly);
+        }
+
+        private void searchRecord(OriginRecord record, long copyEndOffset, Consumer<Result> onSearched) {
+            operation = new AdoptedRecordSearch(scope, prefix, copyEndOffset, record, true, onSearched);
         }
     }
 
-    /** Reads the last offsets below {@code endOffset}. */
-    private final class Window extends OriginProbe {
+    /** Reads the origin's last offsets below {@code endOffset}. */
+    private final class LastRecordProbe extends OriginProbe {
         private final long endOffset;
         private @Nullable OriginRecord lastRecord;
 
-        Window(long endOffset) {
+        LastRecordProbe(long endOffset) {
             super(
                     scope,
                     new OriginPosition(
@@ -130,19 +205,22 @@ public final class AdoptionProbe implements Cancellable {
         @Override
         public void onDivergence(long previousOffset, OriginPosition divergence) {
             cancel();
-            operation = new Window(Math.min(endOffset, divergence.offset()));
+            operation = new LastRecordProbe(Math.min(endOffset, divergence.offset()));
         }
 
         @Override
         void onLogEnd() {
             if (lastRecord == null) {
                 finishProbe(Optional.empty());
-            } else if (lastRecord.timestamp() > prefix.maxTimestamp()) {
-                finishProbe(Optional.of(prefix.getOriginStart()));
             } else {
                 cancel();
-                operation =
-                        new AdoptedRecordSearch(scope, prefix, lastRecord, AdoptionProbe.this::onLastRecordSearched);
+                operation = new AdoptedRecordSearch(
+                        scope,
+                        prefix,
+                        prefix.copyEndOffset(),
+                        lastRecord,
+                        false,
+                        AdoptionProbe.this::onLastRecordSearched);
             }
         }
     }

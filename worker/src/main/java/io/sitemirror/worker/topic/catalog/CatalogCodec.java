@@ -198,8 +198,7 @@ final class CatalogCodec {
                         .setPartition(index)
                         .setCopyEndOffset(prefix.copyEndOffset())
                         .setOriginEndOffset(prefix.originEnd().offset())
-                        .setMaxTimestamp(prefix.maxTimestamp())
-                        .setProgressTimestamp(prefix.progressTimestamp()));
+                        .setMaxTimestamp(prefix.maxTimestamp()));
         return message.build();
     }
 
@@ -214,8 +213,7 @@ final class CatalogCodec {
                     new AdoptedPrefix(
                             prefix.getCopyEndOffset(),
                             originEnd,
-                            prefix.hasMaxTimestamp() ? prefix.getMaxTimestamp() : -1,
-                            prefix.hasProgressTimestamp() ? prefix.getProgressTimestamp() : -1));
+                            prefix.hasMaxTimestamp() ? prefix.getMaxTimestamp() : -1));
         }
         return new Adoption(message.getName(), TopicIds.fromProto(message.getTopicId()), Map.copyOf(prefixes));
     }

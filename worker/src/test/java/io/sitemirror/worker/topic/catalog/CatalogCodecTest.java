@@ -53,7 +53,7 @@ class CatalogCodecTest {
                 new CatalogEntry.Adoption(
                         "north.orders",
                         new Uuid(3, 4),
-                        Map.of(2, new AdoptedPrefix(7, new OriginPosition(ORDERS.topicId(), -1, 9), 11, 10))),
+                        Map.of(2, new AdoptedPrefix(7, new OriginPosition(ORDERS.topicId(), -1, 9), 11))),
                 new CatalogEntry.Local("orders", ORDERS.topicId(), 12, ORDERS.configs()),
                 CatalogEntry.Copy.create(ORDERS, new Uuid(3, 4), 13, 1_000, true),
                 new CatalogEntry.Copy(CatalogEntry.Copy.create(ORDERS, new Uuid(3, 4), 13, 1_000, true)
