@@ -215,6 +215,8 @@
         <configuration>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
+          <!-- One JVM per five cores, and at least one. -->
+          <forkCount>0.2C</forkCount>
           <!-- With the default inlining, compilation takes a third of the CPU time; see journal/testbed-start-up.md. -->
           <argLine>${test.jvm.options} -XX:FreqInlineSize=80 -XX:InlineSmallCode=700 -XX:MaxInlineLevel=6</argLine>
           <includes>

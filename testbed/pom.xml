@@ -67,6 +67,8 @@
             </goals>
             <configuration>
               <excludedGroups>shared-testbed</excludedGroups>
+              <!-- One testbed per ten cores, and at least one. -->
+              <forkCount>0.1C</forkCount>
               <summaryFile>${project.build.directory}/failsafe-reports/own-testbeds-summary.xml</summaryFile>
             </configuration>
           </execution>

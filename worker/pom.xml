@@ -12,6 +12,7 @@
 
   <properties>
     <mirror-maker.version>4.3.2</mirror-maker.version>
+    <integration.fork.count>2</integration.fork.count>
   </properties>
 
   <dependencies>
@@ -183,7 +184,7 @@
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
           <!-- These tests spend much of their time waiting for their embedded brokers. -->
-          <forkCount>2</forkCount>
+          <forkCount>${integration.fork.count}</forkCount>
           <!-- This order starts the longest tests early. -->
           <runOrder>reversealphabetical</runOrder>
         </configuration>
