@@ -18,15 +18,16 @@ final class CommitRules {
 
     private CommitRules() {}
 
-    static void applyCommit(GroupUpdate update, Position position, GroupEvent.Committed commit) {
+    /** Returns false if {@code commit} has changed nothing that a successor needs. */
+    static boolean applyCommit(GroupUpdate update, Position position, GroupEvent.Committed commit) {
         if (commit.recordOffset() <= position.recordOffset) {
-            return;
+            return false;
         }
         boolean toLogEnd = commit.offset() == LATEST_OFFSET && update.isSubscribed(position) && position.hasOffset();
         long pendingOffset = toLogEnd ? PendingCommit.LOG_END : commit.offset();
         if (pendingOffset < 0 && pendingOffset != PendingCommit.LOG_START) {
             RemovalRules.applyRemoval(update, position, commit.recordOffset(), commit.timestampMs());
-            return;
+            return true;
         }
         long offset = Math.max(0, pendingOffset);
         boolean suspended = update.group.isSuspended(commit.timeMs());
@@ -38,9 +39,17 @@ final class CommitRules {
         boolean resemblesReset = commit.leaderEpoch() < 0 && !commit.transactional() && !update.isSubscribed(position);
         boolean current = position.lineage.generation() == update.group.facts.generation();
         boolean repeated = current && position.hasOffset() && offset == position.offset;
-        if (!repeated
+        boolean changed = !repeated
                 || !position.hasOwnCommit()
-                || position.metadataHash != commit.metadata().hashCode()) {
+                || position.metadataHash != commit.metadata().hashCode();
+        boolean stored = changed
+                || position.resetCount != 0
+                || isRepetitionStored(
+                        update.isSubscribed(position),
+                        position.recordTimestampMs,
+                        commit.timestampMs(),
+                        update.settings);
+        if (changed) {
             PendingCommit.Kind kind = current && (position.hasOffset() || position.hasFlag(Flag.UNVERIFIED))
                     ? classifyChange(update, position, commit, offset, resemblesReset && !repeated)
                     : classifyStart(position, current && suspended);
@@ -66,6 +75,17 @@ final class CommitRules {
         position.recordTimestampMs = commit.timestampMs();
         position.lastCommitOffset = offset;
         position.lastCommitTimeMs = commit.timeMs();
+        return stored;
+    }
+
+    /**
+     * A successor does not replay an unchanged commit. It needs its time to tell a deletion from an expiry, and to know that
+     * a consumer without a membership is running.
+     */
+    static boolean isRepetitionStored(
+            boolean subscribed, long previousTimestampMs, long timestampMs, GroupSettings settings) {
+        long intervalMs = Math.max(1, settings.getRefreshIntervalMs());
+        return !subscribed || previousTimestampMs / intervalMs != timestampMs / intervalMs;
     }
 
     /** Returns whether a consumer has committed the position within the activity timeout before {@code timeMs}. */
@@ -250,7 +270,9 @@ final class CommitRules {
         List<String> conflictSites = List.of();
         for (Version own : position.listVersions()) {
             if (own.site().equals(site)) {
-                lineage = own.fallback() ? lineage.join(own.lineage()) : lineage;
+                // Without the starts that a former owner knew, the site's own checkpoint would replace this commit.
+                boolean continues = !lineage.isUnrelated(own.lineage()) && !lineage.lacksRewind(own.lineage());
+                lineage = continues || own.fallback() ? lineage.join(own.lineage()) : lineage;
                 conflictSites = selection.isIndependent() ? own.conflictSites() : List.of();
             }
         }

@@ -9,7 +9,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One site's state of one group. Only {@link GroupMachine} changes it. A position keeps its index until it
+ * One site's state of one group. Only {@link GroupMachine} and {@link FastPath} change it. A position keeps its index until it
  * is removed. A subclass can add the queues and other state of its owner.
  */
 public class Group {
@@ -28,6 +28,9 @@ public class Group {
 
     /** The positions with {@link Flag#REMOVAL_UNCHECKED} and {@link Flag#USED}, which may turn out to be a deletion. */
     int uncheckedRemovalCount;
+
+    /** The result of {@link GroupFacts#hasPendingDeletion}, which allocates. */
+    boolean hasPendingDeletion;
 
     int seedCount;
     int speculativeSeedCount;

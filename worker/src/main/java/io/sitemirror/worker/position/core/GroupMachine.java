@@ -1,6 +1,7 @@
 package io.sitemirror.worker.position.core;
 
 import io.sitemirror.worker.position.core.Position.Flag;
+import java.util.stream.IntStream;
 
 /**
  * The only writer of a {@link Group}, in service and in recovery. The states of a position's offset are:
@@ -24,6 +25,7 @@ public final class GroupMachine {
     public static void applyEvent(Group group, GroupEvent event, GroupListener listener) {
         if (event instanceof GroupEvent.GroupLoaded loaded) {
             group.facts = loaded.facts();
+            group.hasPendingDeletion = group.facts.hasPendingDeletion();
             group.local = loaded.localFacts().copy();
             return;
         }
@@ -45,7 +47,8 @@ public final class GroupMachine {
         boolean hadOffset = position.hasOffset();
         int omittedChanges = 0;
         if (event instanceof GroupEvent.Committed committed) {
-            CommitRules.applyCommit(update, position, committed);
+            omittedChanges =
+                    CommitRules.applyCommit(update, position, committed) ? 0 : GroupListener.STORE | GroupListener.PLAN;
         } else if (event instanceof GroupEvent.Translated translated) {
             TranslationRules.applyTranslation(update, position, translated);
             // Planning again would advance a clamped position in every transaction.
@@ -131,6 +134,7 @@ public final class GroupMachine {
             update.write(position, unchecked ? GroupListener.CHECK_TOPIC : 0, GroupListener.STORE);
         } else if (event instanceof GroupEvent.SettingsChanged changed) {
             group.settings = changed.settings();
+            IntStream.range(0, group.getIndexLimit()).forEach(index -> group.table.setLeadingSlot(index, -1));
             update.notifyPositions(GroupListener.PLAN | GroupListener.EXPORT | GroupListener.CONVERT);
             update.addGroupChanges(GroupListener.EXPORT | GroupListener.SEED);
         } else {

@@ -118,6 +118,7 @@ final class GroupUpdate {
     /** Reports the changes of the group's own state. */
     void finish() {
         GroupFacts facts = group.facts;
+        group.hasPendingDeletion = facts.hasPendingDeletion();
         if (!facts.equals(formerFacts)) {
             groupChanges |= GroupListener.STORE | GroupListener.EXPORT;
             boolean resumed = facts.activeUntilMs() - formerFacts.activeUntilMs() > settings.offsetRetentionMs();

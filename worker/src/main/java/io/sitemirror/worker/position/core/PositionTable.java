@@ -25,13 +25,14 @@ final class PositionTable {
     static final int LAST_COMMIT_OFFSET = 3;
     static final int LAST_COMMIT_TIME = 4;
 
-    /** From the lowest bit: the flags, the state, the reset count and the metadata hash. */
+    /** From the lowest bit: the flags, the leading slot plus 1, the state, the reset count and the metadata hash. */
     private static final int PACKED = 5;
 
     private static final int VALUE_COUNT = 6;
+    private static final int LEADING_SLOT_SHIFT = 20;
     private static final int STATE_SHIFT = 24;
     private static final int RESET_COUNT_SHIFT = 28;
-    private static final int FLAG_MASK = (1 << STATE_SHIFT) - 1;
+    private static final int FLAG_MASK = (1 << LEADING_SLOT_SHIFT) - 1;
     private static final int FIELD_MASK = 0xF;
 
     private static final int SLOT_OFFSET = 0;
@@ -240,9 +241,52 @@ final class PositionTable {
     }
 
     @SuppressWarnings("EnumOrdinal") // The row holds the ordinal.
-    void setPacked(int index, int flags, State state, int resetCount, int metadataHash) {
+    private void setPacked(int index, int flags, State state, int resetCount, int metadataHash) {
         long fields = ((long) state.ordinal() << STATE_SHIFT) | ((long) resetCount << RESET_COUNT_SHIFT);
         setValue(index, PACKED, flags | fields | ((long) metadataHash << Integer.SIZE));
+    }
+
+    void setMetadataHash(int index, int metadataHash) {
+        setValue(
+                index,
+                PACKED,
+                Integer.toUnsignedLong((int) getValue(index, PACKED)) | ((long) metadataHash << Integer.SIZE));
+    }
+
+    /** Returns the slot that {@link FastPath#prepare} has found since the row was last written, or -1. */
+    int getLeadingSlot(int index) {
+        return ((int) (getValue(index, PACKED) >> LEADING_SLOT_SHIFT) & FIELD_MASK) - 1;
+    }
+
+    void setLeadingSlot(int index, int slot) {
+        long field = slot < FIELD_MASK ? slot + 1L : 0;
+        long others = getValue(index, PACKED) & ~((long) FIELD_MASK << LEADING_SLOT_SHIFT);
+        setValue(index, PACKED, others | (field << LEADING_SLOT_SHIFT));
+    }
+
+    /** Returns whether {@code template} differs from the checkpoint in {@code slot} only in what an advance changes. */
+    boolean matchesTemplate(int index, int slot, Checkpoint template) {
+        Progress progress = template.progress();
+        List<OriginGap> gaps = getGaps(index, slot);
+        boolean matches = getOriginEpoch(index, slot) == progress.position().leaderEpoch()
+                && getHistoryId(index, slot) == progress.historyId()
+                && getStaleEpoch(index, slot) == progress.staleEpoch()
+                && isExact(index, slot) == progress.exact()
+                && (gaps == null) == (progress.gaps() == null)
+                && (gaps == null || gaps.isEmpty())
+                && progress.listGaps().isEmpty()
+                && getOriginId(index, slot).equals(progress.position().topicId())
+                && getVersion(index, slot).equals(template.version());
+        if (matches && !isSameInstance(getVersion(index, slot), template.version())) {
+            // Comparing two equal instances allocates iterators.
+            references[locateSlotReference(index, slot, SLOT_VERSION)] = template.version();
+        }
+        return matches;
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private static boolean isSameInstance(Object first, Object second) {
+        return first == second;
     }
 
     TopicPartition getPartition(int index) {
