@@ -6,6 +6,7 @@ import io.sitemirror.worker.position.commit.ReplayDetector;
 import io.sitemirror.worker.position.commit.TranslationPlanner;
 import io.sitemirror.worker.position.commit.TranslationPlanner.Write;
 import io.sitemirror.worker.position.commit.WritePlanner;
+import io.sitemirror.worker.position.engine.ShardEngine;
 import io.sitemirror.worker.position.exchange.CheckpointInbox;
 import io.sitemirror.worker.position.exchange.CheckpointUpdater;
 import io.sitemirror.worker.position.exchange.ExchangeShard;

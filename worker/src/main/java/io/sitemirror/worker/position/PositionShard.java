@@ -5,6 +5,7 @@ import io.sitemirror.worker.position.commit.CommitContext;
 import io.sitemirror.worker.position.commit.ProducerPool;
 import io.sitemirror.worker.position.commit.ShardCommitter;
 import io.sitemirror.worker.position.commit.TransactionScheduler;
+import io.sitemirror.worker.position.engine.ShardEngine;
 import io.sitemirror.worker.position.exchange.ExchangeShard;
 import io.sitemirror.worker.position.exchange.ExchangeState;
 import io.sitemirror.worker.position.exchange.ImportProgress;

@@ -3,6 +3,7 @@ package io.sitemirror.worker.position;
 import io.sitemirror.worker.coordination.Membership;
 import io.sitemirror.worker.coordination.WorkerInfo;
 import io.sitemirror.worker.position.commit.TransactionScheduler;
+import io.sitemirror.worker.position.engine.ShardEngine;
 import io.sitemirror.worker.position.session.ShardContext;
 import io.sitemirror.worker.position.session.ShardId;
 import io.sitemirror.worker.position.session.ShardSession;

@@ -7,8 +7,12 @@ import io.sitemirror.worker.coordination.WorkerInfo;
 import io.sitemirror.worker.kafka.group.GroupRecord;
 import io.sitemirror.worker.link.Transport;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
+import io.sitemirror.worker.position.engine.ShardEngine;
 import io.sitemirror.worker.position.session.ShardContext;
 import io.sitemirror.worker.position.session.ShardId;
+import io.sitemirror.worker.proto.GroupSummary;
+import io.sitemirror.worker.proto.PositionsRequest;
+import io.sitemirror.worker.proto.PositionsResponse;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.status.CheckpointStatus;
 import io.sitemirror.worker.status.Problem;
@@ -53,7 +57,13 @@ abstract class AbstractSite {
                     translator,
                     problems);
             mirror = new PositionMirror(
-                    name, context, transport, membership, mesh.config, catalog, new LegacyEngine.Factory());
+                    name,
+                    context,
+                    transport,
+                    membership,
+                    mesh.config,
+                    catalog,
+                    engine.createFactory(self.incarnation()));
             mirror.start();
             mirror.enableShards();
         }
@@ -68,6 +78,9 @@ abstract class AbstractSite {
     final SimulatedGroupCoordinator coordinator;
     final ObservableValue<TopicCatalog> catalog = new ObservableValue<>(TopicCatalog.NOT_LOADED);
     final List<Worker> workers = new ArrayList<>();
+
+    /** Applies to the workers that start from now on. */
+    EngineChoice engine = EngineChoice.getDefault();
 
     private final AbstractMesh<?> mesh;
     private final Duration clockSkew;
@@ -149,6 +162,17 @@ abstract class AbstractSite {
             }
             workers.get(index).process.resume();
         }
+    }
+
+    /** Returns the summaries that the running shards give a command at this site. */
+    List<GroupSummary> queryShards(PositionsRequest request) {
+        PositionsResponse.Builder response = PositionsResponse.newBuilder();
+        ShardEngine.GroupQuery query =
+                new ShardEngine.GroupQuery(name, request, request.getGroup()::equals, catalog.get());
+        workers.stream()
+                .flatMap(worker -> worker.mirror.getRunningShards().stream())
+                .forEach(shard -> shard.engine.describeGroups(query, response));
+        return response.getGroupsList();
     }
 
     List<String> getProblemKinds() {

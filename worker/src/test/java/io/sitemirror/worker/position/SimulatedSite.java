@@ -7,6 +7,7 @@ import io.sitemirror.worker.offsetsync.ConvertedCommit;
 import io.sitemirror.worker.offsetsync.LocalPosition;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.offsetsync.OriginGap;
+import io.sitemirror.worker.proto.PositionsRequest;
 import io.sitemirror.worker.testing.SimulatedProcess;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
@@ -249,26 +250,20 @@ final class SimulatedSite extends AbstractSite {
     }
 
     boolean hasConflict(String group, String origin) {
-        return workers.stream()
-                .flatMap(worker -> worker.mirror.getRunningShards().stream())
-                .flatMap(shard -> ((LegacyEngine) shard.engine).state.getPositions(getPartition(origin)).stream())
-                .anyMatch(position -> position.group.name.equals(group)
-                        && !position.getConflictSites().isEmpty());
+        return queryShards(PositionsRequest.newBuilder().setGroup(group).build()).stream()
+                .flatMap(summary -> summary.getPositionsList().stream())
+                .anyMatch(position ->
+                        position.getTopic().equals(getPartition(origin).topic())
+                                && position.getPartition() == 0
+                                && position.getConflictSitesCount() > 0);
     }
 
     /** Does what {@code failover} asks of the position owners. */
     void resolveConflicts(String group) {
-        for (Worker worker : workers) {
-            worker.mirror.getRunningShards().stream()
-                    .filter(shard -> shard.engine.getGroupNames().contains(group))
-                    .forEach(shard -> ((LegacyEngine) shard.engine)
-                            .state
-                            .groups
-                            .get(group)
-                            .positions
-                            .values()
-                            .forEach(((LegacyEngine) shard.engine).state::resolveConflict));
-        }
+        queryShards(PositionsRequest.newBuilder()
+                .setGroup(group)
+                .addResolveGroups(group)
+                .build());
     }
 
     /** Adds partitions, which have the offsets of the first. */

@@ -17,6 +17,7 @@ import io.sitemirror.worker.position.state.PositionState;
 import io.sitemirror.worker.position.state.RetiredProgress;
 import io.sitemirror.worker.position.state.ShardState;
 import io.sitemirror.worker.position.state.ShardSummary;
+import io.sitemirror.worker.position.wire.WireCheckpoint;
 import io.sitemirror.worker.runtime.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -238,7 +239,7 @@ public final class TranslationPlanner implements WritePlanner {
     public void rejectWrite(OffsetWrite planned, KafkaException error) {
         Write write = (Write) planned;
         String metadata = write.checkpoint().metadata();
-        if (error instanceof OffsetMetadataTooLarge && Checkpoint.isLongMetadata(metadata)) {
+        if (error instanceof OffsetMetadataTooLarge && WireCheckpoint.isLongMetadata(metadata)) {
             rejectedMetadataLength = Math.min(rejectedMetadataLength, metadata.length());
             state.requestEvaluation(write.position());
             return;

@@ -9,17 +9,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One site's latest position of a group in one partition, with the application's commit metadata. */
 public record Checkpoint(CheckpointVersion version, OriginPosition position, String metadata) {
-    /** Kafka's default for {@code offset.metadata.max.bytes}, which brokers compare with the length in characters. */
-    public static final int MAX_METADATA_LENGTH = 4096;
-
-    /** The limit of a string in Kafka's protocol, which no broker setting raises. */
-    public static final int MAX_LONG_METADATA_LENGTH = Short.MAX_VALUE;
-
-    /** Returns whether only brokers with a raised {@code offset.metadata.max.bytes} accept {@code metadata}. */
-    public static boolean isLongMetadata(String metadata) {
-        return metadata.length() > MAX_METADATA_LENGTH;
-    }
-
     public static Checkpoint fromWire(WireCheckpoint received) {
         return new Checkpoint((CheckpointVersion) received.version(), received.position(), received.metadata());
     }

@@ -9,6 +9,7 @@ import io.sitemirror.worker.position.model.MergeResult;
 import io.sitemirror.worker.position.model.TranslationState;
 import io.sitemirror.worker.position.model.VersionVector;
 import io.sitemirror.worker.position.query.StreamsDetector;
+import io.sitemirror.worker.position.wire.WireCheckpoint;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -120,7 +121,7 @@ public final class CommitApplier {
         if (rewind || (commit.leaderEpoch() < 0 && commit.offset() != position.getCommittedOffset())) {
             state.setUnclamped(position, null);
         }
-        String metadata = commit.metadata().length() > Checkpoint.MAX_LONG_METADATA_LENGTH ? "" : commit.metadata();
+        String metadata = commit.metadata().length() > WireCheckpoint.MAX_LONG_METADATA_LENGTH ? "" : commit.metadata();
         position.addCommit(
                 new PositionState.LocalCommit(version, commit.offset(), commit.leaderEpoch(), metadata, timestampMs),
                 rewind);

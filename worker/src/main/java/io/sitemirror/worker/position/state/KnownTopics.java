@@ -118,7 +118,7 @@ public final class KnownTopics {
     }
 
     /** Returns when this owner saw {@code topic} appear, or -1 if it is older than that. */
-    long getObservedCreationTimeMs(String topic) {
+    public long getObservedCreationTimeMs(String topic) {
         Creation creation = creations.get(topic);
         return creation != null && creation.observed() ? creation.timeMs() : -1;
     }

@@ -3,7 +3,7 @@ package io.sitemirror.worker.position.store;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
 import io.sitemirror.worker.kafka.group.GroupWriter.KeyValue;
-import io.sitemirror.worker.position.model.Checkpoint;
+import io.sitemirror.worker.position.wire.WireCheckpoint;
 import io.sitemirror.worker.proto.StoredCheckpointKey;
 import io.sitemirror.worker.proto.StoredMetadata;
 import io.sitemirror.worker.proto.StoredPositionBlock;
@@ -165,7 +165,7 @@ public final class StateFormat {
         }
 
         public StoredPositionBlock.Entry.Builder addMetadata(StoredPositionBlock.Entry.Builder entry, String metadata) {
-            if (!Checkpoint.isLongMetadata(metadata)) {
+            if (!WireCheckpoint.isLongMetadata(metadata)) {
                 return entry.setMetadata(metadata);
             }
             longMetadataSize += CodedOutputStream.computeStringSizeNoTag(metadata);

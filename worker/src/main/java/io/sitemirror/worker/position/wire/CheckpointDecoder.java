@@ -6,7 +6,6 @@ import io.sitemirror.worker.history.HistoryCodec;
 import io.sitemirror.worker.history.HistoryEntry;
 import io.sitemirror.worker.kafka.PartitionMaps;
 import io.sitemirror.worker.kafka.TopicIds;
-import io.sitemirror.worker.position.model.Checkpoint;
 import io.sitemirror.worker.proto.CheckpointGeneration;
 import io.sitemirror.worker.proto.CheckpointUpdate;
 import java.io.IOException;
@@ -149,9 +148,9 @@ public final class CheckpointDecoder {
         Topic topic = topics.get(columns.topic.decode(update.getTopicIndexDeltas(index)));
         int partition = columns.partition.decode(update.getPartitionDeltas(index));
         checkField(partition >= 0, "partition");
-        checkField(update.getMetadata(index).length() <= Checkpoint.MAX_METADATA_LENGTH, "metadata length");
+        checkField(update.getMetadata(index).length() <= WireCheckpoint.MAX_METADATA_LENGTH, "metadata length");
         String metadata = update.getLongMetadataMap().getOrDefault(index, update.getMetadata(index));
-        checkField(metadata.length() <= Checkpoint.MAX_LONG_METADATA_LENGTH, "long_metadata length");
+        checkField(metadata.length() <= WireCheckpoint.MAX_LONG_METADATA_LENGTH, "long_metadata length");
         return new ReceivedPosition(
                 groups.get(columns.group.decode(update.getGroupIndexDeltas(index))),
                 PartitionMaps.internPartition(new TopicPartition(topic.localName(), partition)),

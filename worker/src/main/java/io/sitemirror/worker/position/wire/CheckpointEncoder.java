@@ -2,7 +2,6 @@ package io.sitemirror.worker.position.wire;
 
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.worker.kafka.TopicIds;
-import io.sitemirror.worker.position.model.Checkpoint;
 import io.sitemirror.worker.proto.CheckpointUpdate;
 import io.sitemirror.worker.proto.HistoryEntries;
 import io.sitemirror.worker.proto.ReplicatedGroup;
@@ -127,7 +126,7 @@ public final class CheckpointEncoder {
             return versions.size();
         });
         textLength += checkpoint.metadata().length();
-        boolean longMetadata = Checkpoint.isLongMetadata(checkpoint.metadata());
+        boolean longMetadata = WireCheckpoint.isLongMetadata(checkpoint.metadata());
         if (longMetadata) {
             update.putLongMetadata(update.getMetadataCount(), checkpoint.metadata());
         }

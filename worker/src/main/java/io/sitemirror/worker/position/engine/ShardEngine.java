@@ -1,4 +1,4 @@
-package io.sitemirror.worker.position;
+package io.sitemirror.worker.position.engine;
 
 import io.sitemirror.worker.position.commit.OffsetWrite;
 import io.sitemirror.worker.position.commit.WritePlanner;
@@ -28,7 +28,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The groups of one {@link PositionShard} and all decisions about them. The shard does the I/O: it reads the log into
+ * The groups of one position shard and all decisions about them. The shard does the I/O: it reads the log into
  * the engine, stores its state, exchanges its checkpoints and commits the offsets that it plans.
  */
 public interface ShardEngine extends ShardReader.Target, StoredState, ExchangeState {
@@ -95,7 +95,7 @@ public interface ShardEngine extends ShardReader.Target, StoredState, ExchangeSt
     void updateCheckpoints();
 
     /** Records for how long no checkpoints of {@code site} have been imported, or null if they arrive. */
-    void setSilence(String site, @Nullable Long silenceMs);
+    default void setSilence(String site, @Nullable Long silenceMs) {}
 
     /** Converts the commits that were read after {@code sinceNanos} and those that have waited, and makes the seeds. */
     void convertCommits(long sinceNanos);
@@ -144,7 +144,7 @@ public interface ShardEngine extends ShardReader.Target, StoredState, ExchangeSt
     /** Adds the selected groups to {@code response}, after it has resolved the conflicts that the request names. */
     void describeGroups(GroupQuery query, PositionsResponse.Builder response);
 
-    /** Adds the groups for which a {@link RefillGate} must wait, and the shard unless it lacks one of {@code copies}. */
+    /** Adds the groups for which a refilled copy must wait, and the shard unless it lacks one of {@code copies}. */
     void describeRefills(Map<String, String> copies, PositionsResponse.Builder response);
 
     void close();

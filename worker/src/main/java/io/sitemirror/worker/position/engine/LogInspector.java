@@ -1,4 +1,4 @@
-package io.sitemirror.worker.position;
+package io.sitemirror.worker.position.engine;
 
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.offsetsync.ConvertedCommit;
@@ -11,9 +11,9 @@ import java.util.Optional;
 import org.apache.kafka.common.TopicPartition;
 
 /** Describes what follows a position in a local log. An empty result waits for an offset lookup. */
-record LogInspector(MirrorScope scope, OffsetTranslator offsets) {
+public record LogInspector(MirrorScope scope, OffsetTranslator offsets) {
     /** Considers at least the records that an origin had at {@code nanoTime}, or that a copy is known to have. */
-    Optional<Boolean> hasRecordsFrom(TopicPartition partition, OriginPosition position, long nanoTime) {
+    public Optional<Boolean> hasRecordsFrom(TopicPartition partition, OriginPosition position, long nanoTime) {
         if (scope.isOrigin(partition)) {
             long endOffset = offsets.findLogEnd(partition, nanoTime);
             return Optional.ofNullable(offsets.toLocal(partition, position))
@@ -28,7 +28,7 @@ record LogInspector(MirrorScope scope, OffsetTranslator offsets) {
     }
 
     /** Returns whether a copy lacks origin records after {@code offset}, which another site may hold. */
-    Optional<Boolean> hasGapAfter(TopicPartition partition, long offset) {
+    public Optional<Boolean> hasGapAfter(TopicPartition partition, long offset) {
         if (scope.isOrigin(partition)) {
             return Optional.of(false);
         }
@@ -39,7 +39,7 @@ record LogInspector(MirrorScope scope, OffsetTranslator offsets) {
     }
 
     /** Returns whether a copy holds records that its origin has lost, from {@code offset} or, if that is -1, {@code position}. */
-    Optional<Boolean> hasLostTailAfter(TopicPartition partition, long offset, OriginPosition position) {
+    public Optional<Boolean> hasLostTailAfter(TopicPartition partition, long offset, OriginPosition position) {
         List<OriginGap> gaps = scope.isOrigin(partition) ? List.of() : offsets.findGaps(partition);
         if (gaps == null) {
             return Optional.empty();
@@ -58,7 +58,7 @@ record LogInspector(MirrorScope scope, OffsetTranslator offsets) {
     }
 
     /** Returns whether consumers at both offsets receive the same record next. A takeover appends a marker to a copy. */
-    Optional<Boolean> isSameRecord(TopicPartition partition, long offset, long otherOffset) {
+    public Optional<Boolean> isSameRecord(TopicPartition partition, long offset, long otherOffset) {
         if (offset == otherOffset || offset < 0 || scope.isOrigin(partition)) {
             return Optional.of(offset == otherOffset);
         }
@@ -67,7 +67,7 @@ record LogInspector(MirrorScope scope, OffsetTranslator offsets) {
                 .flatMap(first -> other.map(second -> first.exact() && first.equals(second)));
     }
 
-    Optional<ConvertedCommit> convertCopyEnd(TopicPartition partition) {
+    public Optional<ConvertedCommit> convertCopyEnd(TopicPartition partition) {
         // A position after all epochs is clamped to the known end without a lookup.
         return Optional.ofNullable(scope.topics().get(partition.topic()))
                 .flatMap(topic -> convertPosition(

@@ -1,0 +1,118 @@
+package io.sitemirror.worker.position.shell;
+
+import io.sitemirror.worker.offsetsync.OffsetTranslator;
+import io.sitemirror.worker.position.core.Checkpoint;
+import io.sitemirror.worker.position.core.GroupEvent;
+import io.sitemirror.worker.position.core.GroupListener;
+import io.sitemirror.worker.position.model.TranslationState;
+import io.sitemirror.worker.position.wire.CheckpointDecoder;
+import io.sitemirror.worker.position.wire.WireCheckpoint;
+import io.sitemirror.worker.proto.ReplicatedGroup;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/** Merges what other sites send, and collects the positions that the exports may have to relay or return. */
+final class CheckpointImporter {
+    private final GroupTable table;
+    private final OffsetTranslator offsets;
+    private final PlanRunner planner;
+    private Set<TrackedPosition> changedPositions = new LinkedHashSet<>();
+    private Map<String, Set<TrackedPosition>> outdatedPositions = new HashMap<>();
+    private Set<TrackedPosition> publishedChanges = Set.of();
+    private Map<String, Set<TrackedPosition>> publishedReturns = Map.of();
+    private boolean lookupStarted;
+
+    CheckpointImporter(GroupTable table, OffsetTranslator offsets, PlanRunner planner) {
+        this.table = table;
+        this.offsets = offsets;
+        this.planner = planner;
+    }
+
+    void importFacts(ReplicatedGroup message) {
+        TrackedGroup group = table.findOrCreateGroup(message.getGroup());
+        if (group != null) {
+            table.applyEvent(group, new GroupEvent.FactsReceived(FactsCodec.decodeFacts(message)));
+        }
+    }
+
+    void importRow(String sender, CheckpointDecoder.Row row) {
+        if (!row.history().isEmpty() && table.getScope().includesPartition(row.partition())) {
+            offsets.addHistoryEntries(row.partition(), row.history());
+        }
+        TrackedGroup group = table.findOrCreateGroup(row.group());
+        if (group == null) {
+            return;
+        }
+        WireCheckpoint wire = row.checkpoint();
+        VersionEntry entry = (VersionEntry) wire.version();
+        Checkpoint checkpoint =
+                entry.toCheckpoint(wire.position(), wire.historyId(), wire.metadata(), wire.transactionTimeMs());
+        if (entry.legacy().converted()) {
+            checkpoint = convertCheckpoint(group, row.partition(), entry, checkpoint, sender);
+        }
+        TrackedPosition position = checkpoint == null ? null : table.findOrCreatePosition(row.group(), row.partition());
+        if (checkpoint == null || position == null) {
+            return;
+        }
+        int changes = table.applyEvent(
+                group,
+                new GroupEvent.CheckpointReceived(position.partition, checkpoint, table.clock.getCurrentTimeMillis()));
+        if ((changes & GroupListener.RETURN) != 0 && sender.equals(checkpoint.getSite())) {
+            outdatedPositions
+                    .computeIfAbsent(sender, unused -> new LinkedHashSet<>())
+                    .add(position);
+        }
+        if ((changes & GroupListener.STORE) != 0) {
+            changedPositions.add(position);
+            // A copy's offset map is loaded by its first translation, but an origin's end is looked up for every
+            // advance.
+            if (position.state != TranslationState.EXACT || table.getScope().isOrigin(position.partition)) {
+                lookupStarted |= planner.prefetchTranslation(position);
+            }
+        }
+    }
+
+    /** Makes the imports since the last call the results of {@link #getChangedPositions} and {@link #getPositionsToReturn}. */
+    void publishChanges() {
+        publishedChanges = changedPositions.isEmpty() ? Set.of() : changedPositions;
+        publishedReturns = outdatedPositions.isEmpty() ? Map.of() : outdatedPositions;
+        changedPositions = changedPositions.isEmpty() ? changedPositions : new LinkedHashSet<>();
+        outdatedPositions = outdatedPositions.isEmpty() ? outdatedPositions : new HashMap<>();
+    }
+
+    Set<TrackedPosition> getChangedPositions() {
+        return publishedChanges;
+    }
+
+    /** Returns the positions in which {@code site} has sent a checkpoint that an earlier one of its own replaces. */
+    Set<TrackedPosition> getPositionsToReturn(String site) {
+        return publishedReturns.getOrDefault(site, Set.of());
+    }
+
+    /** Returns whether a translation has begun to wait for a lookup since the last call. */
+    boolean takeLookupStarted() {
+        boolean started = lookupStarted;
+        lookupStarted = false;
+        return started;
+    }
+
+    private @Nullable Checkpoint convertCheckpoint(
+            TrackedGroup group, TopicPartition partition, VersionEntry entry, Checkpoint received, String sender) {
+        TrackedPosition position = group.findTracked(partition);
+        List<Checkpoint> known = position == null ? List.of() : position.readPosition().checkpoints;
+        Checkpoint checkpoint = LegacyConverter.convertCheckpoint(received, entry.legacy(), known);
+        boolean committed = checkpoint != null
+                && sender.equals(entry.site())
+                && !Checkpoint.merge(known, checkpoint).equals(known);
+        table.applyEvent(
+                group,
+                new GroupEvent.FactsReceived(LegacyConverter.deriveFacts(
+                        group, partition.topic(), entry, committed, table.clock.getCurrentTimeMillis())));
+        return checkpoint;
+    }
+}

@@ -1,0 +1,151 @@
+package io.sitemirror.worker.position.shell;
+
+import io.sitemirror.worker.position.core.ConversionPlanner;
+import io.sitemirror.worker.position.core.GroupEvent;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.common.TopicPartition;
+
+/** Runs the lookups that turn local commits into checkpoints, and tracks how old the oldest unexported commit is. */
+final class ConversionRunner {
+    /** A commit that waits for a lookup. */
+    private static final class Wait {
+        /** A time before the oldest unconverted commit. */
+        long sinceNanos;
+
+        /** The record offset of that commit. */
+        long recordOffset;
+
+        /** A time before the next commit, or {@link TrackedPosition#NO_TIME}. */
+        long nextCommitNanos = TrackedPosition.NO_TIME;
+
+        /** When the log start was first needed, or {@link TrackedPosition#NO_TIME}. */
+        long logStartNanos = TrackedPosition.NO_TIME;
+    }
+
+    private final Map<TrackedPosition, Wait> waits = new LinkedHashMap<>();
+
+    /** The converted positions whose export waits for the store, with a time before their commits. */
+    private final Map<TrackedPosition, Long> unstoredSinceNanos = new LinkedHashMap<>();
+
+    private final Set<TopicPartition> uncheckedPartitions = new LinkedHashSet<>();
+    private final GroupTable table;
+    private final PartitionView view;
+
+    ConversionRunner(GroupTable table, PartitionView view) {
+        this.table = table;
+        this.view = view;
+    }
+
+    /** Converts the queued commits. {@code sinceNanos} is a time before those that were read since the last call. */
+    void convertCommits(long sinceNanos) {
+        for (int count = table.positionsToConvert.size(); count > 0; count--) {
+            // The position stays queued meanwhile, so that its own events do not add it again.
+            convertPosition(table.positionsToConvert.getFirst(), sinceNanos);
+            table.positionsToConvert.removeFirst();
+        }
+    }
+
+    /** Queues the commits that wait, because a condition other than a lookup has changed. */
+    void retryConversions() {
+        waits.keySet().forEach(table.positionsToConvert::add);
+    }
+
+    /** Returns a time before the oldest commit that cannot be exported yet, or the maximum if there is none. */
+    long getOldestUnexportedNanos() {
+        unstoredSinceNanos
+                .keySet()
+                .removeIf(position -> position.removed
+                        || (position.group.isStored(position.index) && !table.positionsToExport.contains(position)));
+        List.copyOf(waits.keySet()).stream()
+                .filter(position -> !isWaiting(position))
+                .forEach(this::endWait);
+        long oldestNanos = Long.MAX_VALUE;
+        for (Wait wait : waits.values()) {
+            oldestNanos = Math.min(oldestNanos, wait.sinceNanos);
+        }
+        return unstoredSinceNanos.values().stream().reduce(oldestNanos, Math::min);
+    }
+
+    /** Queues the partitions whose logs may have a new gap or start. */
+    void addPartitions(Set<TopicPartition> partitions) {
+        uncheckedPartitions.addAll(partitions);
+    }
+
+    /** Corrects this site's checkpoints in the queued partitions. A partition stays queued while a lookup is pending. */
+    void correctCheckpoints() {
+        uncheckedPartitions.removeIf(partition -> {
+            boolean finished = true;
+            for (TrackedPosition position : table.getPositions(partition)) {
+                GroupEvent event;
+                while ((event = ConversionPlanner.planCorrection(position.group, position.index, view.select(position)))
+                        != null) {
+                    table.applyEvent(position.group, event);
+                }
+                finished &= !view.isPending();
+            }
+            return finished;
+        });
+    }
+
+    private void convertPosition(TrackedPosition position, long sinceNanos) {
+        if (position.removed) {
+            return;
+        }
+        TrackedGroup group = position.group;
+        Wait known = waits.get(position);
+        Wait wait = known == null ? new Wait() : known;
+        long recordOffset = group.getRecordOffset(position.index);
+        if (known == null) {
+            wait.sinceNanos = sinceNanos;
+            wait.recordOffset = recordOffset;
+        } else if (recordOffset != wait.recordOffset && wait.nextCommitNanos == TrackedPosition.NO_TIME) {
+            wait.nextCommitNanos = sinceNanos;
+        }
+        view.setCommitNanos(() -> {
+            wait.logStartNanos =
+                    wait.logStartNanos == TrackedPosition.NO_TIME ? table.clock.getNanoTime() : wait.logStartNanos;
+            return wait.logStartNanos;
+        });
+        boolean converted = false;
+        GroupEvent event;
+        while ((event = ConversionPlanner.planConversion(group, position.index, view.select(position))) != null) {
+            table.applyEvent(group, event);
+            converted |= event instanceof GroupEvent.Converted;
+        }
+        if (converted && !group.isStored(position.index)) {
+            unstoredSinceNanos.putIfAbsent(position, wait.sinceNanos);
+        }
+        if (view.isPending()) {
+            table.suspendPosition(position);
+        }
+        if (!isWaiting(position)) {
+            endWait(position);
+            return;
+        }
+        if (converted) {
+            wait.sinceNanos = wait.nextCommitNanos == TrackedPosition.NO_TIME ? sinceNanos : wait.nextCommitNanos;
+            wait.nextCommitNanos = TrackedPosition.NO_TIME;
+            wait.recordOffset = recordOffset;
+        }
+        if (waits.put(position, wait) == null) {
+            group.convertingCount++;
+        }
+    }
+
+    private boolean isWaiting(TrackedPosition position) {
+        return !position.removed
+                && position.group.needsConversion(position.index)
+                && position.group.isIncluded()
+                && table.getScope().includesPartition(position.partition);
+    }
+
+    private void endWait(TrackedPosition position) {
+        if (!waits.isEmpty() && waits.remove(position) != null) {
+            position.group.convertingCount--;
+        }
+    }
+}

@@ -1,0 +1,110 @@
+package io.sitemirror.worker.position.shell;
+
+import io.sitemirror.worker.position.core.GroupFacts;
+import io.sitemirror.worker.position.core.GroupFacts.Trait;
+import io.sitemirror.worker.position.core.LocalFacts;
+import io.sitemirror.worker.position.model.VersionVector;
+import io.sitemirror.worker.position.store.StateFormat;
+import io.sitemirror.worker.proto.ReplicatedGroup;
+import io.sitemirror.worker.proto.StoredGroup;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.TopicPartition;
+
+/** Converts a group's replicated and local facts to and from their Protobuf messages. */
+final class FactsCodec {
+    private FactsCodec() {}
+
+    /** Returns {@code facts} without their topics, whose names differ between sites. */
+    static ReplicatedGroup.Builder encodeFacts(GroupFacts facts) {
+        return ReplicatedGroup.newBuilder()
+                .setGeneration(facts.generation())
+                .addAllPatterns(new TreeSet<>(facts.patterns()))
+                .setSubscribes(facts.traits().contains(Trait.SUBSCRIBES))
+                .setSubscriptionUnknown(facts.traits().contains(Trait.SUBSCRIPTION_UNKNOWN))
+                .setCommitsEpochs(facts.traits().contains(Trait.COMMITS_EPOCHS))
+                .setStatefulStreams(facts.traits().contains(Trait.STATEFUL_STREAMS))
+                .setActiveUntilMs(facts.activeUntilMs())
+                .putAllDeletions(new TreeMap<>(facts.deletions().counters()))
+                .putAllAcknowledgedDeletions(
+                        new TreeMap<>(facts.acknowledgedDeletions().counters()));
+    }
+
+    static GroupFacts decodeFacts(ReplicatedGroup message) {
+        Map<Trait, Boolean> traits = Map.of(
+                Trait.SUBSCRIBES, message.getSubscribes(),
+                Trait.SUBSCRIPTION_UNKNOWN, message.getSubscriptionUnknown(),
+                Trait.COMMITS_EPOCHS, message.getCommitsEpochs(),
+                Trait.STATEFUL_STREAMS, message.getStatefulStreams());
+        return new GroupFacts(
+                message.getGeneration(),
+                internNames(message.getTopicsList()),
+                Set.copyOf(message.getPatternsList()),
+                traits.entrySet().stream()
+                        .filter(Map.Entry::getValue)
+                        .map(Map.Entry::getKey)
+                        .collect(Collectors.toSet()),
+                message.getActiveUntilMs(),
+                VersionVector.of(message.getDeletionsMap()),
+                VersionVector.of(message.getAcknowledgedDeletionsMap()));
+    }
+
+    static StoredGroup encodeGroup(TrackedGroup group) {
+        LocalFacts local = group.readLocalFacts();
+        List<TopicPartition> partitions =
+                group.listTracked().stream().map(TrackedPosition::getPartition).toList();
+        StoredGroup.Builder stored = StoredGroup.newBuilder()
+                .setFacts(encodeFacts(group.getFacts())
+                        .addAllTopics(
+                                StateFormat.selectStoredTopics(group.getFacts().topics(), partitions)))
+                .addAllMemberTopics(StateFormat.selectStoredTopics(local.memberTopics, partitions))
+                .addAllPatterns(new TreeSet<>(local.patterns))
+                .addAllRunTopics(StateFormat.selectStoredTopics(local.runTopics, partitions))
+                .setSubscriptionCompacted(local.subscriptionCompacted)
+                .setStartTimeMs(local.startTimeMs)
+                .setDepartureTimeMs(local.departureTimeMs)
+                .setMembersUnconfirmedUntilMs(local.membersUnconfirmedUntilMs)
+                .setMovedAway(local.movedAway)
+                .setSeeded(local.seeded)
+                .setHasRemovals(local.hasRemovals)
+                .setClientLeaderEpoch(group.clientLeaderEpoch)
+                .setJoinTimeMs(group.joinTimeMs);
+        LocalFacts.OverriddenRewind rewind = local.overriddenRewind;
+        if (rewind != null) {
+            stored.getOverriddenRewindBuilder()
+                    .setTopic(rewind.partition().topic())
+                    .setPartition(rewind.partition().partition())
+                    .setSite(rewind.site())
+                    .setTimeMs(rewind.timeMs());
+        }
+        return stored.build();
+    }
+
+    static LocalFacts decodeLocalFacts(StoredGroup stored) {
+        LocalFacts local = new LocalFacts();
+        local.memberTopics = internNames(stored.getMemberTopicsList());
+        local.patterns = Set.copyOf(stored.getPatternsList());
+        local.runTopics = internNames(stored.getRunTopicsList());
+        local.subscriptionCompacted = stored.getSubscriptionCompacted();
+        local.startTimeMs = stored.getStartTimeMs();
+        local.departureTimeMs = stored.getDepartureTimeMs();
+        local.membersUnconfirmedUntilMs = stored.getMembersUnconfirmedUntilMs();
+        local.movedAway = stored.getMovedAway();
+        local.seeded = stored.getSeeded();
+        local.hasRemovals = stored.getHasRemovals();
+        if (stored.hasOverriddenRewind()) {
+            StoredGroup.OverriddenRewind rewind = stored.getOverriddenRewind();
+            local.overriddenRewind = new LocalFacts.OverriddenRewind(
+                    new TopicPartition(rewind.getTopic(), rewind.getPartition()), rewind.getSite(), rewind.getTimeMs());
+        }
+        return local;
+    }
+
+    private static Set<String> internNames(List<String> names) {
+        return names.stream().map(String::intern).collect(Collectors.toUnmodifiableSet());
+    }
+}

@@ -1,0 +1,332 @@
+package io.sitemirror.worker.position.shell;
+
+import io.sitemirror.worker.kafka.PartitionMaps;
+import io.sitemirror.worker.position.core.Group;
+import io.sitemirror.worker.position.core.GroupEvent;
+import io.sitemirror.worker.position.core.GroupListener;
+import io.sitemirror.worker.position.core.GroupMachine;
+import io.sitemirror.worker.position.core.GroupSettings;
+import io.sitemirror.worker.position.shell.TrackedQueue.Purpose;
+import io.sitemirror.worker.position.state.ClampedAdvances;
+import io.sitemirror.worker.position.state.KnownTopics;
+import io.sitemirror.worker.position.state.MirrorScope;
+import io.sitemirror.worker.runtime.Scheduler;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/** The groups of one shard. It applies events to them, and queues the work that those cause. */
+final class GroupTable implements GroupListener {
+    private static final int MAX_GROUP_COUNT = 50_000;
+    private static final int MAX_POSITION_COUNT = 500_000;
+
+    /** A group gets this many positions even if other groups have exhausted the limit. */
+    private static final int GUARANTEED_POSITION_COUNT = 100;
+
+    /** Names one part of a group's subscription. */
+    record SubscriptionKey(TrackedGroup group, String key) {}
+
+    final Map<String, TrackedGroup> groups = new LinkedHashMap<>();
+    final TrackedQueue positionsToConvert = new TrackedQueue(Purpose.CONVERT);
+    final TrackedQueue positionsToExport = new TrackedQueue(Purpose.EXPORT);
+    final TrackedQueue positionsToPlan = new TrackedQueue(Purpose.PLAN);
+    final TrackedQueue unclampedToStore = new TrackedQueue(Purpose.STORE_UNCLAMPED);
+    final Set<TrackedGroup> groupsToSeed = new LinkedHashSet<>();
+    final Set<TrackedGroup> factsToStore = new LinkedHashSet<>();
+    final Set<TrackedGroup.Block> blocksToStore = new LinkedHashSet<>();
+    final Set<SubscriptionKey> subscriptionsToStore = new LinkedHashSet<>();
+
+    /** The groups with a change that must be stored at once. */
+    final Set<TrackedGroup> groupsAwaitingStore = new LinkedHashSet<>();
+
+    final ClampedAdvances<TrackedPosition> clampedAdvances;
+    final KnownTopics knownTopics;
+    final Scheduler clock;
+
+    private final Map<TopicPartition, List<TrackedPosition>> positionsByPartition = PartitionMaps.createMap();
+    private final Map<GroupSettings, GroupSettings> sharedSettings = new HashMap<>();
+    private final LookupWaiters waiters;
+    private final GroupPolicy policy;
+    private final Consumer<TrackedPosition> onRemoved;
+    private MirrorScope scope;
+    private long offsetRetentionMs = GroupSettings.DEFAULT_OFFSET_RETENTION_MS;
+    private int positionCount;
+
+    /** The changes that the current event has reported for any position. */
+    private int reportedChanges;
+
+    GroupTable(
+            MirrorScope scope,
+            Scheduler clock,
+            LookupWaiters waiters,
+            GroupPolicy policy,
+            Consumer<TrackedPosition> onRemoved) {
+        this.scope = scope;
+        this.clock = clock;
+        this.waiters = waiters;
+        this.policy = policy;
+        this.onRemoved = onRemoved;
+        clampedAdvances = new ClampedAdvances<>(positionsToPlan::addAll, clock);
+        knownTopics = new KnownTopics(this::getScope, clock::getCurrentTimeMillis);
+    }
+
+    /** Removes and returns all elements, in time proportional to their number and not to the set's capacity. */
+    static <T> List<T> drainSet(Set<T> queue) {
+        List<T> elements = queue.isEmpty() ? List.of() : List.copyOf(queue);
+        elements.forEach(queue::remove);
+        return elements;
+    }
+
+    /** Returns the mask of all changes that {@code event} caused in the group's positions. */
+    int applyEvent(TrackedGroup group, GroupEvent event) {
+        reportedChanges = 0;
+        GroupMachine.applyEvent(group, event, this);
+        return reportedChanges;
+    }
+
+    MirrorScope getScope() {
+        return scope;
+    }
+
+    GroupPolicy getPolicy() {
+        return policy;
+    }
+
+    int getPositionCount() {
+        return positionCount;
+    }
+
+    Set<TopicPartition> getPartitions() {
+        return positionsByPartition.keySet();
+    }
+
+    List<TrackedPosition> getPositions(TopicPartition partition) {
+        return positionsByPartition.getOrDefault(partition, List.of());
+    }
+
+    /** Applies {@code newScope} and evaluates the positions that it can affect. */
+    void changeScope(MirrorScope newScope) {
+        Set<String> changedTopics = newScope.findChangedTopics(scope);
+        knownTopics.recordChange(newScope, changedTopics);
+        boolean configChanged = !newScope.groups().equals(scope.groups())
+                || !newScope.configuredSites().equals(scope.configuredSites());
+        boolean hasAddedTopics = !scope.topics().keySet().containsAll(changedTopics);
+        scope = newScope;
+        if (configChanged) {
+            evaluateAllGroups();
+            return;
+        }
+        if (hasAddedTopics || knownTopics.hasNewPartitions()) {
+            groupsToSeed.addAll(groups.values());
+        }
+        positionsByPartition.forEach((partition, positions) -> {
+            if (changedTopics.contains(partition.topic())) {
+                for (TrackedPosition position : positions) {
+                    requestEvaluation(position);
+                    positionsToExport.add(position.group.factsEntry);
+                    positionsToExport.add(position);
+                    groupsToSeed.add(position.group);
+                }
+            }
+        });
+    }
+
+    void setOffsetRetentionMs(long retentionMs) {
+        if (retentionMs != offsetRetentionMs) {
+            offsetRetentionMs = retentionMs;
+            evaluateAllGroups();
+        }
+    }
+
+    /** Gives every group its current settings, and queues all of its work. */
+    void evaluateAllGroups() {
+        sharedSettings.clear();
+        groups.values().forEach(this::updateSettings);
+    }
+
+    void updateSettings(TrackedGroup group) {
+        applyEvent(group, new GroupEvent.SettingsChanged(createSettings(group.getName(), group.isShareGroup())));
+    }
+
+    TrackedGroup getOrCreateGroup(String name) {
+        return groups.computeIfAbsent(name, unused -> new TrackedGroup(this, name, createSettings(name, false), clock));
+    }
+
+    /** Returns null for a new group if the shard has too many. */
+    @Nullable
+    TrackedGroup findOrCreateGroup(String name) {
+        TrackedGroup group = groups.get(name);
+        if (group != null || groups.size() < MAX_GROUP_COUNT) {
+            return group == null ? getOrCreateGroup(name) : group;
+        }
+        if (groups.size() == MAX_GROUP_COUNT) {
+            reportSizeLimit(
+                    getOrCreateGroup(name),
+                    "This and further new groups are not mirrored, because one partition of __consumer_offsets is limited to "
+                            + MAX_GROUP_COUNT + " groups.");
+        }
+        return null;
+    }
+
+    /** Returns null for a new position that exceeds a limit. */
+    @Nullable
+    TrackedPosition findOrCreatePosition(String groupName, TopicPartition partition) {
+        TrackedGroup group = findOrCreateGroup(groupName);
+        TrackedPosition position = group == null ? null : group.findTracked(partition);
+        if (group == null || position != null || !admitsPosition(group, 0)) {
+            return position;
+        }
+        applyEvent(group, new GroupEvent.PositionOpened(PartitionMaps.internPartition(partition)));
+        return track(group, group.findIndex(partition));
+    }
+
+    /** Returns whether {@code group} may get a position beyond {@code addedCount} new ones, and reports the limit if not. */
+    boolean admitsPosition(TrackedGroup group, int addedCount) {
+        if (positionCount + addedCount < MAX_POSITION_COUNT
+                || group.getPositionCount() + addedCount < GUARANTEED_POSITION_COUNT) {
+            return true;
+        }
+        reportSizeLimit(
+                group,
+                "Further positions of this group are not mirrored, because one partition of __consumer_offsets is limited to "
+                        + MAX_POSITION_COUNT + " positions.");
+        return false;
+    }
+
+    void requestEvaluation(TrackedPosition position) {
+        if (!position.removed) {
+            positionsToPlan.add(position);
+            if (position.group.needsConversion(position.index)) {
+                positionsToConvert.add(position);
+            }
+        }
+    }
+
+    /** Suspends a position until the offset translator reports a change of its partition. */
+    void suspendPosition(TrackedPosition position) {
+        waiters.addPosition(position);
+    }
+
+    void resumePosition(TrackedPosition position) {
+        if (!position.removed && position.clamped && !position.group.needsConversion(position.index)) {
+            clampedAdvances.addPosition(position);
+        } else {
+            requestEvaluation(position);
+        }
+    }
+
+    void close() {
+        getPartitions().forEach(partition -> waiters.removeWaiters(this, partition));
+    }
+
+    @Override
+    public void onChange(Group changed, int index, int changes) {
+        TrackedGroup group = (TrackedGroup) changed;
+        if ((changes & STORE_AT_ONCE) != 0) {
+            groupsAwaitingStore.add(group);
+        }
+        if ((changes & SEED) != 0) {
+            groupsToSeed.add(group);
+        }
+        if (index == GROUP_INDEX) {
+            applyGroupChanges(group, changes);
+        } else {
+            reportedChanges |= changes;
+            applyPositionChanges(track(group, index), changes);
+        }
+    }
+
+    /** Returns the handle of the position at {@code index}, which is created if the position is new. */
+    TrackedPosition track(TrackedGroup group, int index) {
+        TrackedPosition position = group.findTracked(index);
+        if (position == null) {
+            position = new TrackedPosition(group, index, PartitionMaps.internPartition(group.getPartition(index)));
+            group.addTracked(position);
+            positionCount++;
+            positionsByPartition
+                    .computeIfAbsent(position.partition, unused -> new ArrayList<>(1))
+                    .add(position);
+        }
+        return position;
+    }
+
+    private void applyGroupChanges(TrackedGroup group, int changes) {
+        if ((changes & STORE) != 0) {
+            factsToStore.add(group);
+        }
+        if ((changes & EXPORT) != 0) {
+            positionsToExport.add(group.factsEntry);
+        }
+        if ((changes & REMOVED) != 0 && group.subscriptions.isEmpty()) {
+            groups.remove(group.getName());
+            groupsToSeed.remove(group);
+            factsToStore.add(group);
+        }
+    }
+
+    private void applyPositionChanges(TrackedPosition position, int changes) {
+        if ((changes & STORE) != 0) {
+            blocksToStore.add(position.group.assignBlock(position));
+        }
+        if ((changes & EXPORT) != 0) {
+            position.group.exportNanos = clock.getNanoTime();
+            positionsToExport.add(position);
+        }
+        if ((changes & PLAN) != 0) {
+            positionsToPlan.add(position);
+        }
+        if ((changes & CONVERT) != 0) {
+            positionsToConvert.add(position);
+        }
+        if ((changes & CHECK_TOPIC) != 0) {
+            position.topicCheckNanos = clock.getNanoTime();
+        }
+        if ((changes & STORE_UNCLAMPED) != 0) {
+            unclampedToStore.add(position);
+        }
+        if ((changes & REMOVED) != 0) {
+            removePosition(position);
+        }
+    }
+
+    private void removePosition(TrackedPosition position) {
+        onRemoved.accept(position);
+        position.removed = true;
+        position.group.removeTracked(position);
+        positionCount--;
+        positionsByPartition.computeIfPresent(position.partition, (partition, positions) -> {
+            positions.remove(position);
+            return positions.isEmpty() ? null : positions;
+        });
+        if (!positionsByPartition.containsKey(position.partition)) {
+            waiters.removeWaiters(this, position.partition);
+        }
+    }
+
+    private void reportSizeLimit(TrackedGroup group, String description) {
+        if (group.findExceededLimit() == null) {
+            groupsToSeed.add(group);
+        }
+        group.exceededSizeLimit = description;
+    }
+
+    private GroupSettings createSettings(String name, boolean shareGroup) {
+        GroupSettings settings = new GroupSettings(
+                scope.site(),
+                scope.includesGroup(name) && !shareGroup,
+                scope.findOwner(name),
+                scope.groups().maxOverlap().toMillis(),
+                policy.getActivityTimeoutMs(name),
+                offsetRetentionMs,
+                scope.startsAtLatest(name),
+                policy.copiesAnyMetadata(name));
+        return sharedSettings.computeIfAbsent(settings, unused -> settings);
+    }
+}

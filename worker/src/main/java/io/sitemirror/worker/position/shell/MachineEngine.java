@@ -1,0 +1,376 @@
+package io.sitemirror.worker.position.shell;
+
+import io.sitemirror.worker.kafka.group.GroupWriter.KeyValue;
+import io.sitemirror.worker.kafka.group.Subscription;
+import io.sitemirror.worker.offsetsync.OffsetTranslator;
+import io.sitemirror.worker.position.commit.WritePlanner;
+import io.sitemirror.worker.position.core.GroupEvent;
+import io.sitemirror.worker.position.core.OffsetPlanner;
+import io.sitemirror.worker.position.core.Position;
+import io.sitemirror.worker.position.engine.ShardEngine;
+import io.sitemirror.worker.position.exchange.ExportBatcher;
+import io.sitemirror.worker.position.exchange.ExportTarget;
+import io.sitemirror.worker.position.exchange.ShardExport;
+import io.sitemirror.worker.position.ingest.OffsetsListener;
+import io.sitemirror.worker.position.model.TranslationState;
+import io.sitemirror.worker.position.session.ShardContext;
+import io.sitemirror.worker.position.session.ShardPosition;
+import io.sitemirror.worker.position.state.MirrorScope;
+import io.sitemirror.worker.position.store.ClampedStore;
+import io.sitemirror.worker.position.wire.CheckpointDecoder;
+import io.sitemirror.worker.position.wire.WireVersion;
+import io.sitemirror.worker.proto.CheckpointGeneration;
+import io.sitemirror.worker.proto.PositionsResponse;
+import io.sitemirror.worker.proto.ReplicatedGroup;
+import io.sitemirror.worker.proto.StoredShardProgress;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/** Runs one {@link GroupMachine} per group of a shard. */
+public final class MachineEngine implements ShardEngine {
+    /** Kafka's default for every group protocol. */
+    private static final int DEFAULT_SESSION_TIMEOUT_MS = 45_000;
+
+    /** Covers the coordinator's load, after which the session timeouts begin. */
+    private static final long MEMBER_REMOVAL_MARGIN_MS = 15_000;
+
+    /** Creates the engines of one worker. */
+    public static final class Factory implements ShardEngine.Factory {
+        private final LookupWaiters waiters = new LookupWaiters();
+        private final GroupPolicy policy;
+
+        public Factory(GroupPolicy policy) {
+            this.policy = policy;
+        }
+
+        @Override
+        public ShardEngine createEngine(Context context, MirrorScope scope) {
+            return new MachineEngine(context, scope, waiters, policy);
+        }
+
+        @Override
+        public WireVersion decodeVersion(CheckpointGeneration message) {
+            return VersionEntry.fromProto(message);
+        }
+
+        @Override
+        public void resumePositions(TopicPartition partition) {
+            waiters.resumePositions(partition);
+        }
+    }
+
+    private final ExportBatcher<TrackedPosition> exportBatcher =
+            new ExportBatcher<>(position -> position.group.convertingCount > 0);
+    private final Context context;
+    private final OffsetTranslator offsets;
+    private final PositionSummary summary;
+    private final GroupTable table;
+    private final SiteReachability reachability;
+    private final PartitionView view;
+    private final ConversionRunner converter;
+    private final SeedRunner seeder;
+    private final PlanRunner planner;
+    private final CheckpointImporter importer;
+    private final GroupTimer timer;
+    private final TableCodec codec;
+    private boolean stateMissing;
+    private boolean replaying = true;
+
+    /** The time of the site's restart after which the groups' members were last marked as unconfirmed. */
+    private long restartTimeMs;
+
+    private MachineEngine(Context context, MirrorScope scope, LookupWaiters waiters, GroupPolicy policy) {
+        this.context = context;
+        ShardContext io = context.session().getContext();
+        offsets = io.offsets();
+        PositionSummary positionSummary = new PositionSummary(io.problems(), context::getImportedNanos);
+        summary = positionSummary;
+        table = new GroupTable(
+                scope,
+                io.scheduler(),
+                waiters,
+                policy,
+                position -> positionSummary.setState(position, TranslationState.NONE, ""));
+        reachability = new SiteReachability(context);
+        view = new PartitionView(table, offsets, reachability);
+        converter = new ConversionRunner(table, view);
+        seeder = new SeedRunner(table, reachability);
+        planner = new PlanRunner(table, view, summary, new ReplayChecker(context.session(), table));
+        importer = new CheckpointImporter(table, offsets, planner);
+        timer = new GroupTimer(table);
+        codec = new TableCodec(table);
+    }
+
+    /** Returns a copy of the position of {@code group} in {@code partition}, or null. */
+    public @Nullable Position findPosition(String group, TopicPartition partition) {
+        TrackedGroup tracked = table.groups.get(group);
+        TrackedPosition position = tracked == null ? null : tracked.findTracked(partition);
+        return position == null ? null : position.readPosition();
+    }
+
+    @Override
+    public OffsetsListener<?> createListener(long knownEndOffset) {
+        return new RecordApplier(table, knownEndOffset, stateMissing, () -> replaying);
+    }
+
+    @Override
+    public StoredShardProgress restoreState(Map<ByteBuffer, ByteBuffer> records) throws IOException {
+        StoredShardProgress progress = codec.restoreState(records);
+        stateMissing = progress.getTimeMs() == 0;
+        restartTimeMs = progress.getRestartTimeMs();
+        if (progress.getSweepTimeMs() != 0) {
+            timer.setStartTimeMs(progress.getSweepTimeMs());
+        }
+        return progress;
+    }
+
+    @Override
+    public void discardBrokerState() {
+        for (TrackedGroup group : table.groups.values()) {
+            group.subscriptions
+                    .keySet()
+                    .forEach(key -> table.subscriptionsToStore.add(new GroupTable.SubscriptionKey(group, key)));
+            group.subscriptions.clear();
+            group.listTracked().forEach(position -> position.openCommitCount = 0);
+            table.applyEvent(group, new GroupEvent.OffsetsDiscarded());
+        }
+    }
+
+    @Override
+    public boolean isStoreRequired() {
+        return !table.groupsAwaitingStore.isEmpty();
+    }
+
+    @Override
+    public boolean hasUnstoredChanges() {
+        return !table.blocksToStore.isEmpty()
+                || !table.factsToStore.isEmpty()
+                || !table.subscriptionsToStore.isEmpty()
+                || table.knownTopics.isStoreDue();
+    }
+
+    @Override
+    public Runnable takeStoreCompletionTask() {
+        Map<TrackedGroup, Integer> revisions = new LinkedHashMap<>();
+        GroupTable.drainSet(table.groupsAwaitingStore).forEach(group -> revisions.put(group, group.getRevision()));
+        return () -> revisions.forEach((group, revision) -> table.applyEvent(group, new GroupEvent.Stored(revision)));
+    }
+
+    @Override
+    public List<KeyValue> drainChanges(StoredShardProgress progress) {
+        return codec.drainChanges(
+                progress.toBuilder().setSweepTimeMs(timer.getStartTimeMs()).build());
+    }
+
+    @Override
+    public List<? extends ShardPosition> drainClampedChanges() {
+        return table.unclampedToStore.drain();
+    }
+
+    @Override
+    public Stream<? extends ShardPosition> streamPositions() {
+        return table.groups.values().stream().flatMap(group -> group.listTracked().stream());
+    }
+
+    @Override
+    public ShardExport createExport(ExportTarget target) {
+        return new TableExport(table, importer, reachability, offsets, target);
+    }
+
+    @Override
+    public void importRow(String sender, CheckpointDecoder.Row row) {
+        importer.importRow(sender, row);
+    }
+
+    @Override
+    public boolean acceptsFacts() {
+        return true;
+    }
+
+    @Override
+    public void importFacts(ReplicatedGroup facts) {
+        importer.importFacts(facts);
+    }
+
+    @Override
+    public int countPositions() {
+        return table.getPositionCount();
+    }
+
+    @Override
+    public MirrorScope getScope() {
+        return table.getScope();
+    }
+
+    @Override
+    public void changeScope(MirrorScope scope) {
+        table.changeScope(scope);
+    }
+
+    @Override
+    public void setOffsetRetention(Duration retention, Duration refreshInterval) {
+        table.setOffsetRetentionMs(retention.toMillis());
+    }
+
+    @Override
+    public void finishReplay() {
+        replaying = false;
+        for (TrackedGroup group : table.groups.values()) {
+            // The log that was read again can lack members that the stored facts have, or the reverse.
+            Set<String> topics = group.findMemberTopics();
+            if (!topics.equals(group.readLocalFacts().memberTopics)) {
+                table.applyEvent(
+                        group,
+                        new GroupEvent.MembersChanged(
+                                topics, group.findMemberPatterns(), table.clock.getCurrentTimeMillis()));
+            }
+        }
+        table.evaluateAllGroups();
+        converter.addPartitions(table.getPartitions());
+    }
+
+    @Override
+    public void invalidatePartitions(Set<TopicPartition> partitions) {
+        converter.addPartitions(partitions);
+        partitions.forEach(partition -> table.getPositions(partition).forEach(table::requestEvaluation));
+    }
+
+    @Override
+    public void updateCheckpoints() {
+        converter.correctCheckpoints();
+    }
+
+    @Override
+    public void convertCommits(long sinceNanos) {
+        boolean importExpected = reachability.isFirstImportExpected();
+        boolean outageChanged = reachability.updateSites(getScope());
+        if (reachability.takeImportCompleted(getScope())) {
+            table.groups.values().forEach(group -> table.applyEvent(group, new GroupEvent.ImportCompleted()));
+        }
+        if (importExpected != reachability.isFirstImportExpected()) {
+            converter.retryConversions();
+            table.groups
+                    .values()
+                    .forEach(group -> group.listTracked().stream()
+                            .filter(position -> position.readPosition().hasFlag(Position.Flag.PROVISIONAL))
+                            .forEach(table.positionsToExport::add));
+        }
+        converter.convertCommits(sinceNanos);
+        seeder.seedGroups(outageChanged, summary::checkGroup);
+    }
+
+    @Override
+    public long getOldestUnconvertedNanos() {
+        return converter.getOldestUnexportedNanos();
+    }
+
+    @Override
+    public List<? extends ShardPosition> takePositionsToExport() {
+        importer.publishChanges();
+        return exportBatcher.takeDuePositions(table.positionsToExport.drain(), table.clock.getNanoTime());
+    }
+
+    @Override
+    public boolean takeLookupStarted() {
+        return importer.takeLookupStarted();
+    }
+
+    @Override
+    public void prefetchTranslations(int maxPositionCount) {
+        table.positionsToPlan.stream().limit(maxPositionCount).toList().forEach(planner::prefetchTranslation);
+    }
+
+    @Override
+    public PlannedWrites planWrites(PlanningRound round, ClampedStore clampedStore) {
+        markUnconfirmedMembers(round.progress());
+        timer.runStep(round.refreshInterval(), reachability.hasOutage());
+        return planner.planWrites(clampedStore);
+    }
+
+    @Override
+    public WritePlanner getPlanner() {
+        return planner;
+    }
+
+    @Override
+    public long getOldestPendingNanos(String source) {
+        return summary.getFigures(source).getOldestPendingNanos();
+    }
+
+    @Override
+    public SourceFigures getFigures(String source) {
+        PositionSummary.Figures figures = summary.getFigures(source);
+        return new SourceFigures(
+                figures.groups.size(),
+                figures.conflictGroups.size(),
+                figures.clampedCount,
+                figures.getOldestUnvalidatedNanos());
+    }
+
+    @Override
+    public boolean isImportDeferred(long timeMs, Stream<ShardPosition> writtenPositions) {
+        long nowMs = table.clock.getCurrentTimeMillis();
+        return Stream.of(
+                        planner.streamDeferredPositions(),
+                        table.positionsToPlan.stream(),
+                        writtenPositions.map(TrackedPosition.class::cast))
+                .flatMap(positions -> positions)
+                .anyMatch(position -> position.state == TranslationState.ACTIVE
+                        && position.openCommitCount == 0
+                        && !OffsetPlanner.hasMembers(position.group, position.index, nowMs)
+                        && position.readPosition().lastCommitTimeMs < timeMs);
+    }
+
+    @Override
+    public Set<String> getGroupNames() {
+        return table.groups.keySet();
+    }
+
+    @Override
+    public long countMirroredGroups() {
+        return table.groups.values().stream().filter(TrackedGroup::isIncluded).count();
+    }
+
+    @Override
+    public void describeGroups(GroupQuery query, PositionsResponse.Builder response) {
+        new GroupQueries(table, summary, view, context).describeGroups(query, response);
+    }
+
+    @Override
+    public void describeRefills(Map<String, String> copies, PositionsResponse.Builder response) {
+        new GroupQueries(table, summary, view, context).describeRefills(copies, response);
+    }
+
+    @Override
+    public void close() {
+        table.close();
+        summary.clearProblems();
+    }
+
+    /** The coordinator of a restarted site lists the former members until their sessions have timed out. */
+    private void markUnconfirmedMembers(StoredShardProgress progress) {
+        if (progress.getRestartTimeMs() == restartTimeMs) {
+            return;
+        }
+        restartTimeMs = progress.getRestartTimeMs();
+        for (TrackedGroup group : table.groups.values()) {
+            if (group.clientLeaderEpoch < progress.getRestartLeaderEpoch()) {
+                int sessionTimeoutMs = group.subscriptions.values().stream()
+                        .mapToInt(Subscription::sessionTimeoutMs)
+                        .reduce(DEFAULT_SESSION_TIMEOUT_MS, Math::max);
+                table.applyEvent(
+                        group,
+                        new GroupEvent.MembersUnconfirmed(
+                                restartTimeMs == 0 ? 0 : restartTimeMs + sessionTimeoutMs + MEMBER_REMOVAL_MARGIN_MS));
+            }
+        }
+    }
+}

@@ -1,0 +1,239 @@
+package io.sitemirror.worker.position.shell;
+
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.history.HistoryOrder;
+import io.sitemirror.worker.history.HistoryPosition;
+import io.sitemirror.worker.history.OriginHistory;
+import io.sitemirror.worker.offsetsync.ConvertedCommit;
+import io.sitemirror.worker.offsetsync.LocalPosition;
+import io.sitemirror.worker.offsetsync.OffsetTranslator;
+import io.sitemirror.worker.offsetsync.OriginGap;
+import io.sitemirror.worker.position.core.LogView;
+import io.sitemirror.worker.position.core.Progress;
+import io.sitemirror.worker.position.core.TopicView;
+import io.sitemirror.worker.position.state.MirrorScope;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.LongSupplier;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
+
+/** A reusable {@link LogView} on the offset translator. It notes whether a result was pending or beyond the copy. */
+final class PartitionView implements LogView {
+    private final GroupTable table;
+    private final OffsetTranslator offsets;
+    private final SiteReachability reachability;
+    private @Nullable TrackedPosition position;
+    private LongSupplier commitNanos = () -> 0;
+    private boolean pending;
+    private boolean beyondCopy;
+
+    PartitionView(GroupTable table, OffsetTranslator offsets, SiteReachability reachability) {
+        this.table = table;
+        this.offsets = offsets;
+        this.reachability = reachability;
+    }
+
+    static @Nullable TopicView findTopic(MirrorScope scope, String name) {
+        MirrorScope.Topic topic = scope.topics().get(name);
+        return topic == null
+                ? null
+                : new TopicView(
+                        topic.originSite(),
+                        topic.originName(),
+                        topic.originId(),
+                        topic.localId(),
+                        topic.partitionCount(),
+                        true);
+    }
+
+    /** Points this view at {@code selected}. */
+    PartitionView select(TrackedPosition selected) {
+        position = selected;
+        pending = false;
+        beyondCopy = false;
+        return this;
+    }
+
+    /** Sets the source of the time for {@link #findLogStartAfterCommit}. */
+    void setCommitNanos(LongSupplier source) {
+        commitNanos = source;
+    }
+
+    /** Returns whether a lookup since {@link #select} was pending. */
+    boolean isPending() {
+        return pending;
+    }
+
+    /** Returns whether a translation since {@link #select} changes when the copy grows. */
+    boolean isBeyondCopy() {
+        return beyondCopy;
+    }
+
+    @Override
+    public long getCurrentTimeMs() {
+        return table.clock.getCurrentTimeMillis();
+    }
+
+    @Override
+    public @Nullable TopicView findTopic() {
+        TopicView topic = findTopic(table.getScope(), getPartition().topic());
+        return topic != null && getPartition().partition() < topic.partitionCount() ? topic : null;
+    }
+
+    @Override
+    public @Nullable Uuid findTopicId() {
+        TrackedPosition current = getPosition();
+        MirrorScope scope = table.getScope();
+        if (current.topicCheckNanos != TrackedPosition.NO_TIME) {
+            if (!offsets.isTopicCurrent(current.partition, current.topicCheckNanos)) {
+                pending = true;
+                return null;
+            }
+            current.topicCheckNanos = TrackedPosition.NO_TIME;
+        }
+        return scope.includesPartition(current.partition) ? scope.findLocalTopicId(current.partition) : Uuid.ZERO_UUID;
+    }
+
+    @Override
+    public long getObservedCreationTimeMs() {
+        return table.knownTopics.getObservedCreationTimeMs(getPartition().topic());
+    }
+
+    @Override
+    public boolean isCopyName() {
+        return table.getScope().isCopyName(getPartition().topic());
+    }
+
+    @Override
+    public boolean hasOpenCommit() {
+        return getPosition().openCommitCount > 0;
+    }
+
+    @Override
+    public boolean isFirstImportExpected() {
+        return reachability.isFirstImportExpected();
+    }
+
+    @Override
+    public boolean isAmongAdoptedRecords(long offset) {
+        return table.getScope().isAmongAdoptedRecords(getPartition(), offset);
+    }
+
+    @Override
+    public boolean isCopiedFromEarliest() {
+        return table.getScope().isCopiedFromEarliest(getPartition());
+    }
+
+    @Override
+    public boolean hasReached(Progress progress, Progress other) {
+        boolean needsHistory = progress.historyId() != other.historyId() && findTopic() != null;
+        OriginHistory history = needsHistory ? notePending(offsets.findHistory(getPartition())) : OriginHistory.EMPTY;
+        HistoryOrder order = history == null
+                ? HistoryOrder.UNKNOWN
+                : history.comparePositions(toHistoryPosition(progress), toHistoryPosition(other));
+        return order == HistoryOrder.EQUAL || order == HistoryOrder.AFTER;
+    }
+
+    @Override
+    public @Nullable Progress convertCommit(
+            long offset, int leaderEpoch, long timestampMs, int staleEpoch, List<Progress> previous) {
+        ConvertedCommit commit = notePending(offsets.convertCommit(
+                getPartition(),
+                offset,
+                leaderEpoch,
+                timestampMs,
+                staleEpoch,
+                () -> previous.stream().map(Progress::toCommit).toList()));
+        HistoryPosition identified = commit == null
+                ? null
+                : notePending(offsets.identifyPosition(getPartition(), offset, commit.position()));
+        return commit == null || identified == null ? null : Progress.of(commit, identified.historyId());
+    }
+
+    @Override
+    public @Nullable List<Progress> convertDeletedOffset(Uuid topicId, long offset) {
+        List<ConvertedCommit> commits = notePending(offsets.convertDeletedOffset(getPartition(), topicId, offset));
+        return commits == null
+                ? null
+                : commits.stream()
+                        .map(commit -> Progress.of(commit, Progress.UNKNOWN_HISTORY))
+                        .toList();
+    }
+
+    @Override
+    public @Nullable OriginPosition toOrigin(long offset) {
+        return notePending(offsets.toOrigin(getPartition(), offset, OriginPosition.UNKNOWN_EPOCH));
+    }
+
+    @Override
+    public @Nullable LocalPosition toLocal(OriginPosition origin) {
+        return noteTranslation(offsets.toLocal(getPartition(), origin));
+    }
+
+    @Override
+    public @Nullable LocalPosition toLocal(Progress progress, long groupOffset, long readEndOffset) {
+        return noteTranslation(offsets.translatePosition(
+                getPartition(), toHistoryPosition(progress), progress.gaps(), groupOffset, readEndOffset));
+    }
+
+    @Override
+    public @Nullable List<OriginGap> findGaps() {
+        return notePending(offsets.findGaps(getPartition()));
+    }
+
+    @Override
+    public long findDeletedAdoptedEnd(OriginPosition origin) {
+        return offsets.findDeletedAdoptedEnd(getPartition(), origin);
+    }
+
+    @Override
+    public void locateAdoptedCommit(long offset) {
+        offsets.locateAdoptedCommit(getPartition(), offset);
+    }
+
+    @Override
+    public long findLogStart() {
+        return offsets.findLogStart(getPartition());
+    }
+
+    @Override
+    public long findLogStartAfterCommit() {
+        long offset = offsets.findLogStartSince(getPartition(), commitNanos.getAsLong());
+        pending |= offset < 0;
+        return offset;
+    }
+
+    @Override
+    public long watchLogStart(long offset) {
+        return offsets.watchLogStart(getPartition(), offset);
+    }
+
+    @Override
+    public boolean hasDeletedRecords() {
+        return offsets.hasDeletedRecords(getPartition());
+    }
+
+    private static HistoryPosition toHistoryPosition(Progress progress) {
+        return HistoryPosition.of(progress.position(), progress.historyId());
+    }
+
+    private TrackedPosition getPosition() {
+        return Objects.requireNonNull(position);
+    }
+
+    private TopicPartition getPartition() {
+        return getPosition().partition;
+    }
+
+    private @Nullable LocalPosition noteTranslation(@Nullable LocalPosition local) {
+        beyondCopy |= local != null && local.isBeyondCopy();
+        return notePending(local);
+    }
+
+    private <T> @Nullable T notePending(@Nullable T result) {
+        pending |= result == null;
+        return result;
+    }
+}

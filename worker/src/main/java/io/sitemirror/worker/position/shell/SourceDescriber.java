@@ -1,0 +1,234 @@
+package io.sitemirror.worker.position.shell;
+
+import com.google.re2j.Pattern;
+import io.sitemirror.client.OriginPartition;
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.position.core.Checkpoint;
+import io.sitemirror.worker.position.core.GroupFacts;
+import io.sitemirror.worker.position.core.LocalFacts;
+import io.sitemirror.worker.position.shell.GroupReading.Row;
+import io.sitemirror.worker.position.state.MirrorScope;
+import io.sitemirror.worker.proto.GroupSummary;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/** Describes a group to the site {@code target}, which may move it there. */
+final class SourceDescriber {
+    private final GroupReading reading;
+    private final GroupSummary.Builder summary;
+    private final MirrorScope scope;
+    private final LocalFacts local;
+    private final String target;
+
+    /** The subscribed topics or, without members, those whose current commit was made here. */
+    private final Set<String> currentTopics;
+
+    private final Map<String, Set<String>> committingSitesByTopic = new HashMap<>();
+
+    /** Whether another site's commit has replaced one of this site. */
+    private boolean movedAway;
+
+    SourceDescriber(GroupReading reading, String target) {
+        this.reading = reading;
+        this.target = target;
+        summary = reading.summary;
+        scope = reading.scope;
+        local = reading.local;
+        currentTopics = new TreeSet<>(local.memberTopics);
+        for (Row row : reading.rows) {
+            boolean ownSource = row.tracked().source.equals(scope.site());
+            if (local.memberTopics.isEmpty() && row.position().hasOwnCommit() && ownSource) {
+                currentTopics.add(row.getTopic());
+            }
+            for (Checkpoint checkpoint : row.position().checkpoints) {
+                if (checkpoint.version().seed()) {
+                    continue;
+                }
+                if (checkpoint.getSite().equals(scope.site())) {
+                    movedAway |= !ownSource && row.isCommit();
+                } else {
+                    committingSitesByTopic
+                            .computeIfAbsent(row.getTopic(), unused -> new HashSet<>())
+                            .add(checkpoint.getSite());
+                }
+            }
+        }
+    }
+
+    /** {@code seededTopics} are those in which the target has seeds, by their names there. */
+    GroupSummary describeGroup(List<String> seededTopics) {
+        reading.describeActivity();
+        describeSubscription();
+        Set<String> unmatchedTopics = new TreeSet<>();
+        Set<String> unfinishedTopics = new TreeSet<>();
+        for (Row row : reading.rows) {
+            OriginPartition origin = scope.findExportedOrigin(row.getPartition(), target);
+            if (origin == null) {
+                continue;
+            }
+            String targetName = origin.toLocalPartition(target).topic();
+            if (reading.isUnmatched(row.getTopic())) {
+                unmatchedTopics.add(targetName);
+            }
+            if (origin.site().equals(target)) {
+                // The origin cannot tell markers and aborted records from others without reading them, but a copy can.
+                row.position()
+                        .checkpoints
+                        .forEach(rewind -> summary.addAllEmptyRewoundRanges(
+                                reading.listRewoundRanges(row, rewind, targetName, false)));
+            }
+            if (isReadHere(row.getTopic())) {
+                reading.addFormerTopicEnd(row, targetName, true);
+                if (hasUnreadLostTail(row)) {
+                    summary.addUnreadLostTailTopics(targetName);
+                }
+            }
+            if (!addMirroredTopic(row.getPartition(), targetName)
+                    && addFinalCopyEnd(row.getPartition(), reading.findStart(row), targetName)) {
+                unfinishedTopics.add(targetName);
+            }
+        }
+        for (TopicPartition partition : reading.listResetPolicyPartitions()) {
+            String targetName = findTargetName(partition.topic());
+            if (targetName != null
+                    && !addMirroredTopic(partition, targetName)
+                    && addFinalCopyEnd(partition, reading.findTopicStart(partition.topic()), targetName)) {
+                unfinishedTopics.add(targetName);
+            }
+        }
+        seededTopics.stream().filter(this::isUnmatched).forEach(unmatchedTopics::add);
+        return summary.setListsMirroredTopics(true)
+                .addAllUnmatchedTopics(unmatchedTopics)
+                .addAllUnfinishedDeletedTopics(unfinishedTopics)
+                .build();
+    }
+
+    /** Returns false if the origin has deleted the partition. */
+    private boolean addMirroredTopic(TopicPartition partition, String targetName) {
+        int partitionCount = reading.getOriginPartitionCount(partition.topic());
+        if (partition.partition() < partitionCount) {
+            summary.putMirroredTopics(targetName, partitionCount);
+        }
+        return partition.partition() < partitionCount;
+    }
+
+    /** Returns whether the group has unread records after {@code start} in the copy of a deleted partition. */
+    private boolean addFinalCopyEnd(TopicPartition partition, @Nullable OriginPosition start, String targetName) {
+        boolean unfinished = isReadHere(partition.topic()) && reading.hasUnreadRecords(partition, start);
+        if (unfinished) {
+            reading.addFinalCopyEnd(partition, targetName);
+        }
+        return unfinished;
+    }
+
+    private @Nullable String findTargetName(String topic) {
+        OriginPartition origin = scope.findExportedOrigin(new TopicPartition(topic, 0), target);
+        return origin == null ? null : origin.toLocalPartition(target).topic();
+    }
+
+    /** Returns whether members here have discovered the target's topic {@code targetName} without subscribing to it. */
+    private boolean isUnmatched(String targetName) {
+        String ownPrefix = OriginPartition.getRemoteTopicName(scope.site(), "");
+        Stream<String> localNames = targetName.startsWith(ownPrefix)
+                ? Stream.of(targetName.substring(ownPrefix.length()))
+                : Stream.of(targetName, OriginPartition.getRemoteTopicName(target, targetName));
+        return localNames.anyMatch(name -> findTargetName(name) != null && reading.isUnmatched(name));
+    }
+
+    /** Returns whether the group runs or last ran at this site, with {@code topic} among its topics. */
+    private boolean isReadHere(String topic) {
+        return !movedAway
+                && (local.runTopics.contains(topic) || (local.runTopics.isEmpty() && currentTopics.contains(topic)));
+    }
+
+    private boolean hasUnreadLostTail(Row row) {
+        OriginPosition start = reading.findStart(row);
+        return start != null
+                && scope.includesPartition(row.getPartition())
+                && reading.resolveLookup(reading.logs.hasLostTailAfter(
+                        row.getPartition(), row.position().getCommittedOffset(), start));
+    }
+
+    /** Adds the topics that the group reads here and would not read at the target. */
+    private void describeSubscription() {
+        if (!movedAway) {
+            reading.getTopologyTopics().stream()
+                    .sorted()
+                    .map(this::findTargetName)
+                    .filter(Objects::nonNull)
+                    .forEach(summary::addTopologyTopics);
+        }
+        List<Pattern> patterns = SeedRunner.compilePatterns(local.patterns);
+        for (String topic : currentTopics) {
+            String targetName = findTargetName(topic);
+            if (targetName == null
+                    || currentTopics.contains(targetName)
+                    || local.runTopics.contains(targetName)
+                    || patterns.stream().anyMatch(pattern -> pattern.matches(targetName))) {
+                continue;
+            }
+            // A classic consumer reveals only what its pattern matches here, which must be all origins of the topic.
+            List<String> otherOrigins = scope.findNamesakes(topic).stream()
+                    .filter(name -> !name.equals(topic))
+                    .toList();
+            boolean readsAllOrigins = otherOrigins.stream().allMatch(name -> readsBothTopics(topic, name));
+            if (local.runTopics.contains(topic) && (hasKnownPatterns(topic, patterns) || !readsAllOrigins)) {
+                summary.addMissedTopics(targetName);
+            } else if (otherOrigins.isEmpty() || !readsAllOrigins) {
+                summary.addUnverifiedTopics(targetName);
+            }
+        }
+        if (!currentTopics.isEmpty() && (hasUnmirroredCommit() || hasUnmirroredSubscription())) {
+            summary.setPartlyMirrored(true);
+        }
+        // Kafka accepts no commit in a partition that does not exist, so the catalog lacks an added one.
+        if (reading.rows.stream()
+                .anyMatch(row -> row.position().hasOwnCommit()
+                        && row.position().pendingCommit != null
+                        && !scope.includesPartition(row.getPartition())
+                        && findTargetName(row.getTopic()) != null)) {
+            summary.setLookupPending(true);
+        }
+    }
+
+    private boolean hasUnmirroredCommit() {
+        return reading.rows.stream()
+                .filter(row -> row.position().hasOwnCommit())
+                .map(Row::getTopic)
+                .anyMatch(topic -> findTargetName(topic) == null
+                        && (local.runTopics.isEmpty() || local.runTopics.contains(topic)));
+    }
+
+    /** Many clients commit nothing in an idle topic. A subscription can also name a topic that does not exist. */
+    private boolean hasUnmirroredSubscription() {
+        return local.runTopics.stream()
+                .filter(topic -> scope.topics().containsKey(topic)
+                        || scope.excludedTopics().contains(topic))
+                .anyMatch(topic -> findTargetName(topic) == null);
+    }
+
+    /** A group keeps a limited number of patterns, which may lack the one that matches {@code topic}. */
+    private static boolean hasKnownPatterns(String topic, List<Pattern> patterns) {
+        return patterns.size() < GroupFacts.MAX_PATTERN_COUNT
+                ? !patterns.isEmpty()
+                : patterns.stream().anyMatch(pattern -> pattern.matches(topic));
+    }
+
+    /** A stopped group's subscription may predate {@code otherTopic}; another site's commits then show the pattern. */
+    private boolean readsBothTopics(String topic, String otherTopic) {
+        return local.runTopics.contains(otherTopic)
+                || (local.memberTopics.isEmpty()
+                        && !Collections.disjoint(
+                                committingSitesByTopic.getOrDefault(topic, Set.of()),
+                                committingSitesByTopic.getOrDefault(otherTopic, Set.of())));
+    }
+}

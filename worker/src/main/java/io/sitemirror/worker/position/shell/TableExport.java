@@ -1,0 +1,247 @@
+package io.sitemirror.worker.position.shell;
+
+import io.sitemirror.client.OriginPartition;
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.history.HistoryCodec;
+import io.sitemirror.worker.history.OriginHistory;
+import io.sitemirror.worker.offsetsync.OffsetTranslator;
+import io.sitemirror.worker.position.core.Checkpoint;
+import io.sitemirror.worker.position.core.GroupFacts;
+import io.sitemirror.worker.position.core.Lineage;
+import io.sitemirror.worker.position.core.Position;
+import io.sitemirror.worker.position.core.Progress;
+import io.sitemirror.worker.position.core.Version;
+import io.sitemirror.worker.position.exchange.ExportTarget;
+import io.sitemirror.worker.position.exchange.ShardExport;
+import io.sitemirror.worker.position.session.ShardPosition;
+import io.sitemirror.worker.position.shell.VersionEntry.LegacyDetails;
+import io.sitemirror.worker.position.state.MirrorScope;
+import io.sitemirror.worker.position.wire.CheckpointEncoder;
+import io.sitemirror.worker.position.wire.WireCheckpoint;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends one shard's facts and checkpoints to one worker of another site. It always sends those of this site and of removed
+ * sites. It adds the target's own if that may have lost them, and a third site's while the target lacks some site's updates.
+ */
+final class TableExport implements ShardExport {
+    /** A target whose oldest import is younger has checkpoints within P5. */
+    private static final long RELAY_DELAY_MS = 3_000;
+
+    private final Set<TrackedPosition> queue = new LinkedHashSet<>();
+
+    /** The positions in which the target has sent an outdated checkpoint. */
+    private final Set<TrackedPosition> returnedPositions = new HashSet<>();
+
+    private final GroupTable table;
+    private final CheckpointImporter importer;
+    private final SiteReachability reachability;
+    private final OffsetTranslator offsets;
+    private final ExportTarget target;
+    private long currentNanos;
+    private boolean relaying;
+
+    TableExport(
+            GroupTable table,
+            CheckpointImporter importer,
+            SiteReachability reachability,
+            OffsetTranslator offsets,
+            ExportTarget target) {
+        this.table = table;
+        this.importer = importer;
+        this.reachability = reachability;
+        this.offsets = offsets;
+        this.target = target;
+        currentNanos = table.clock.getNanoTime();
+    }
+
+    @Override
+    public void queueChanges(List<? extends ShardPosition> positions) {
+        reachability.recordPeerAge(target.getSite(), target.getMaxSilenceMs());
+        updateRelaying();
+        for (ShardPosition changed : positions) {
+            TrackedPosition position = (TrackedPosition) changed;
+            if (position.isFactsEntry() && !target.acceptsFacts()) {
+                // Such a target takes the facts from the versions.
+                position.group.listTracked().forEach(this::queuePosition);
+            }
+            queuePosition(position);
+        }
+        if (relaying) {
+            importer.getChangedPositions().forEach(this::queuePosition);
+        }
+        for (TrackedPosition position : importer.getPositionsToReturn(target.getSite())) {
+            if (queuePosition(position)) {
+                returnedPositions.add(position);
+            }
+        }
+    }
+
+    @Override
+    public void queueSnapshot(Predicate<String> groupFilter) {
+        for (TrackedGroup group : table.groups.values()) {
+            if (group.isIncluded() && groupFilter.test(group.getName())) {
+                queue.add(group.factsEntry);
+                queue.addAll(group.listTracked());
+            }
+        }
+    }
+
+    @Override
+    public boolean isEmpty() {
+        return queue.isEmpty();
+    }
+
+    @Override
+    public boolean encodePositions(CheckpointEncoder encoder) {
+        for (Iterator<TrackedPosition> positions = queue.iterator(); positions.hasNext(); positions.remove()) {
+            if (encoder.isFull()) {
+                return false;
+            }
+            TrackedPosition position = positions.next();
+            boolean returned = !returnedPositions.isEmpty() && returnedPositions.remove(position);
+            if (position.isFactsEntry()) {
+                encodeFacts(position.group, encoder);
+            } else if (!position.removed && position.group.isIncluded()) {
+                encodePosition(position, returned || target.isReturnRequested(), encoder);
+            }
+        }
+        return true;
+    }
+
+    private boolean queuePosition(TrackedPosition position) {
+        boolean included = target.includesGroup(position.getGroupName());
+        if (included) {
+            queue.add(position);
+        }
+        return included;
+    }
+
+    /** A target that has just started lacks an import, and usually gets it within the delay. */
+    private void updateRelaying() {
+        long ageMs = target.getMaxSilenceMs();
+        long nowNanos = table.clock.getNanoTime();
+        currentNanos = ageMs == Long.MAX_VALUE ? currentNanos : nowNanos - TimeUnit.MILLISECONDS.toNanos(ageMs);
+        boolean wasRelaying = relaying;
+        relaying = TimeUnit.NANOSECONDS.toMillis(nowNanos - currentNanos) > RELAY_DELAY_MS;
+        if (relaying && !wasRelaying) {
+            queueSnapshot(target::includesGroup);
+        }
+    }
+
+    private void encodeFacts(TrackedGroup group, CheckpointEncoder encoder) {
+        GroupFacts facts = group.findExportedFacts();
+        if (facts == null) {
+            return;
+        }
+        List<OriginPartition> origins = facts.topics().stream()
+                .sorted()
+                .map(topic -> table.getScope().findExportedOrigin(new TopicPartition(topic, 0), target.getSite()))
+                .filter(Objects::nonNull)
+                .toList();
+        if (!target.acceptsFacts()) {
+            origins.forEach(origin -> encodeLegacySeeds(group, origin, encoder));
+        } else if (!origins.isEmpty()
+                || group.listTracked().stream().anyMatch(position -> findOrigin(position.partition) != null)) {
+            encoder.addFacts(FactsCodec.encodeFacts(facts)
+                    .setGroup(group.getName())
+                    .addAllTopics(origins.stream()
+                            .map(origin ->
+                                    origin.toLocalPartition(target.getSite()).topic())
+                            .toList())
+                    .build());
+        }
+    }
+
+    /** A worker of 023d4171 learns of a subscribed topic without commits only from its seeds. */
+    private void encodeLegacySeeds(TrackedGroup group, OriginPartition origin, CheckpointEncoder encoder) {
+        MirrorScope scope = table.getScope();
+        String name = origin.toLocalPartition(scope.site()).topic();
+        MirrorScope.Topic topic = scope.topics().get(name);
+        if (topic == null
+                || !group.readLocalFacts().runTopics.contains(name)
+                || group.isSuspended(table.clock.getCurrentTimeMillis())) {
+            return;
+        }
+        VersionEntry seed = new VersionEntry(
+                new Version(scope.site(), Lineage.ROOT, 0, List.of(), true, true),
+                true,
+                topic.originSite().equals(scope.site()) ? null : List.of(),
+                OriginPosition.UNKNOWN_EPOCH,
+                LegacyDetails.NONE);
+        OriginPosition start = new OriginPosition(topic.originId(), OriginPosition.UNKNOWN_EPOCH, 0);
+        for (int index = 0; index < topic.partitionCount(); index++) {
+            TrackedPosition position = group.findTracked(new TopicPartition(name, index));
+            if (position == null || position.readPosition().listVersions().isEmpty()) {
+                encoder.addCheckpoint(
+                        group.getName(),
+                        new OriginPartition(origin.site(), origin.topic(), index),
+                        new WireCheckpoint(seed, start, ""));
+            }
+        }
+    }
+
+    private void encodePosition(TrackedPosition tracked, boolean returned, CheckpointEncoder encoder) {
+        OriginPartition origin = findOrigin(tracked.partition);
+        if (origin == null) {
+            return;
+        }
+        MirrorScope scope = table.getScope();
+        TrackedGroup group = tracked.group;
+        Position position = tracked.readPosition();
+        List<Checkpoint> exports = group.listExports(tracked.index, reachability.isFirstImportExpected());
+        for (Checkpoint checkpoint : position.checkpoints) {
+            String site = checkpoint.getSite();
+            boolean sent = site.equals(scope.site())
+                    ? exports.contains(checkpoint)
+                    : site.equals(target.getSite())
+                            ? returned
+                            : relaying || !scope.configuredSites().contains(site);
+            if (sent) {
+                LegacyDetails legacy = target.acceptsFacts()
+                        ? LegacyDetails.NONE
+                        : LegacyConverter.deriveDetails(group, position, site);
+                Progress progress = checkpoint.progress();
+                addHistory(tracked.partition, progress.historyId(), encoder);
+                encoder.addCheckpoint(
+                        group.getName(),
+                        origin,
+                        new WireCheckpoint(
+                                VersionEntry.of(checkpoint, legacy),
+                                progress.position(),
+                                checkpoint.metadata(),
+                                progress.historyId(),
+                                checkpoint.transactionTimeMs()));
+            }
+        }
+    }
+
+    private void addHistory(TopicPartition partition, long historyId, CheckpointEncoder encoder) {
+        OriginHistory history =
+                encoder.lacksHistory(historyId) && table.getScope().includesPartition(partition)
+                        ? offsets.findHistory(partition)
+                        : null;
+        if (history != null && history.findEntry(historyId) != null) {
+            encoder.addHistory(historyId, HistoryCodec.encodeEntries(history.listChain(historyId), historyId));
+        }
+    }
+
+    /** The target may still hold a copy of a topic that this site has deleted. */
+    private @Nullable OriginPartition findOrigin(TopicPartition partition) {
+        MirrorScope scope = table.getScope();
+        return !scope.topics().containsKey(partition.topic())
+                        && scope.isDeletedOrigin(partition.topic(), Uuid.ZERO_UUID, target.getSite())
+                ? new OriginPartition(scope.site(), partition.topic(), partition.partition())
+                : scope.findExportedOrigin(partition, target.getSite());
+    }
+}

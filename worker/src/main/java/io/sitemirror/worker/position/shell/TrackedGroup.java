@@ -1,0 +1,171 @@
+package io.sitemirror.worker.position.shell;
+
+import io.sitemirror.worker.kafka.group.Subscription;
+import io.sitemirror.worker.position.core.Group;
+import io.sitemirror.worker.position.core.GroupFacts;
+import io.sitemirror.worker.position.core.GroupListener;
+import io.sitemirror.worker.position.core.GroupSettings;
+import io.sitemirror.worker.runtime.Scheduler;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/** A group, with the shard's queues, subscription records and stored blocks for it. */
+final class TrackedGroup extends Group {
+    /** The positions that share one record of the checkpoint topic. */
+    static final class Block {
+        static final int MAX_POSITION_COUNT = 16;
+
+        final TrackedGroup group;
+        final int index;
+        final List<TrackedPosition> positions = new ArrayList<>();
+        int metadataPartCount;
+
+        private Block(TrackedGroup group, int index) {
+            this.group = group;
+            this.index = index;
+        }
+    }
+
+    final GroupTable owner;
+
+    /** Stands for the group's facts in the export queues. */
+    final TrackedPosition factsEntry = new TrackedPosition(this, GroupListener.GROUP_INDEX, new TopicPartition("", 0));
+
+    /** The parts of the subscription, by the key of their record. */
+    final Map<String, Subscription> subscriptions = new HashMap<>();
+
+    /** The leader epoch of the last {@code __consumer_offsets} record that the group's own clients caused. */
+    int clientLeaderEpoch = -1;
+
+    /** When the current or last members first joined, or 0. They then compared all topics with their patterns. */
+    long joinTimeMs;
+
+    /** When a local checkpoint last changed, or the group was loaded. */
+    long exportNanos;
+
+    /** The number of positions whose commit waits for a lookup. */
+    int convertingCount;
+
+    /** The group's part of the shard's seeds, as last counted. */
+    int countedSeeds;
+
+    int countedSpeculativeSeeds;
+    boolean speculativeSeedLimitExceeded;
+
+    @Nullable
+    String exceededSizeLimit;
+
+    @Nullable
+    String exceededSeedLimit;
+
+    private final List<@Nullable TrackedPosition> positions = new ArrayList<>();
+    private final Int2ObjectMap<Block> blocks = new Int2ObjectOpenHashMap<>(1);
+
+    /** All blocks with a lower index are full. */
+    private int firstFreeBlockIndex;
+
+    TrackedGroup(GroupTable owner, String name, GroupSettings settings, Scheduler clock) {
+        super(name, settings, clock.getCurrentTimeMillis());
+        this.owner = owner;
+        exportNanos = clock.getNanoTime();
+    }
+
+    @Nullable
+    TrackedPosition findTracked(int index) {
+        return index >= 0 && index < positions.size() ? positions.get(index) : null;
+    }
+
+    @Nullable
+    TrackedPosition findTracked(TopicPartition partition) {
+        return findTracked(findIndex(partition));
+    }
+
+    List<TrackedPosition> listTracked() {
+        List<TrackedPosition> tracked = new ArrayList<>(positions.size());
+        for (TrackedPosition position : positions) {
+            if (position != null) {
+                tracked.add(position);
+            }
+        }
+        return tracked;
+    }
+
+    void addTracked(TrackedPosition position) {
+        while (positions.size() <= position.index) {
+            positions.add(null);
+        }
+        positions.set(position.index, position);
+    }
+
+    void removeTracked(TrackedPosition position) {
+        positions.set(position.index, null);
+        if (position.block != null) {
+            position.block.positions.remove(position);
+        }
+        firstFreeBlockIndex = 0;
+        exceededSizeLimit = null;
+    }
+
+    /** Returns the block of {@code position}. A position that has none joins the first one with room. */
+    Block assignBlock(TrackedPosition position) {
+        if (position.block != null) {
+            return position.block;
+        }
+        while (getBlock(firstFreeBlockIndex).positions.size() >= Block.MAX_POSITION_COUNT) {
+            firstFreeBlockIndex++;
+        }
+        return assignBlock(position, firstFreeBlockIndex);
+    }
+
+    Block assignBlock(TrackedPosition position, int blockIndex) {
+        Block block = getBlock(blockIndex);
+        block.positions.add(position);
+        position.block = block;
+        return block;
+    }
+
+    boolean isIncluded() {
+        return getSettings().included();
+    }
+
+    boolean isShareGroup() {
+        return subscriptions.containsKey(Subscription.SHARE_GROUP_KEY);
+    }
+
+    /** Returns the local topics to which members subscribe. */
+    Set<String> findMemberTopics() {
+        return subscriptions.values().stream().anyMatch(Subscription::hasMembers)
+                ? subscriptions.values().stream()
+                        .flatMap(part -> part.topics().stream())
+                        .collect(Collectors.toSet())
+                : Set.of();
+    }
+
+    Set<String> findMemberPatterns() {
+        return subscriptions.values().stream()
+                .map(Subscription::pattern)
+                .filter(pattern -> !pattern.isEmpty() && pattern.length() <= GroupFacts.MAX_PATTERN_LENGTH)
+                .distinct()
+                .sorted()
+                .limit(GroupFacts.MAX_PATTERN_COUNT)
+                .collect(Collectors.toSet());
+    }
+
+    /** Describes the limit because of which some of the group's positions are not mirrored, or returns null. */
+    @Nullable
+    String findExceededLimit() {
+        return exceededSizeLimit == null ? exceededSeedLimit : exceededSizeLimit;
+    }
+
+    private Block getBlock(int index) {
+        return blocks.computeIfAbsent(index, unused -> new Block(this, index));
+    }
+}

@@ -1,0 +1,82 @@
+package io.sitemirror.worker.position.shell;
+
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.position.core.GroupListener;
+import io.sitemirror.worker.position.core.Position;
+import io.sitemirror.worker.position.model.TranslationState;
+import io.sitemirror.worker.position.session.ShardPosition;
+import java.util.List;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/** The shard's handle of one position: its place in the queues, its lookups, and the result of its last plan. */
+final class TrackedPosition implements ShardPosition {
+    static final long NO_TIME = Long.MIN_VALUE;
+
+    final TrackedGroup group;
+    final int index;
+    final TopicPartition partition;
+    TrackedGroup.@Nullable Block block;
+
+    /** The bits of the {@link TrackedQueue}s that hold the position. */
+    int queueBits;
+
+    /** The number of applications' open transactions that have a commit of the position. */
+    int openCommitCount;
+
+    /** The time before which the catalog must reflect every recreation of the topic, or {@link #NO_TIME}. */
+    long topicCheckNanos = NO_TIME;
+
+    /** Whether the position is among the {@link LookupWaiters}. */
+    boolean waiting;
+
+    /** Whether the last plan only waits for the copy to grow. */
+    boolean clamped;
+
+    /** Whether another transaction may overwrite the offset, so that it is written even if it is unchanged. */
+    boolean rewriteDue;
+
+    boolean removed;
+    TranslationState state = TranslationState.NONE;
+    String source = "";
+    List<String> conflictSites = List.of();
+
+    TrackedPosition(TrackedGroup group, int index, TopicPartition partition) {
+        this.group = group;
+        this.index = index;
+        this.partition = partition;
+    }
+
+    Position readPosition() {
+        return group.readPosition(index);
+    }
+
+    boolean isFactsEntry() {
+        return index == GroupListener.GROUP_INDEX;
+    }
+
+    @Override
+    public String getGroupName() {
+        return group.getName();
+    }
+
+    @Override
+    public TopicPartition getPartition() {
+        return partition;
+    }
+
+    @Override
+    public long getCommittedOffset() {
+        return removed ? NO_OFFSET : group.getCommittedOffset(index);
+    }
+
+    @Override
+    public @Nullable OriginPosition getUnclamped() {
+        return removed ? null : group.getUnclamped(index);
+    }
+
+    @Override
+    public TranslationState getTranslationState() {
+        return state;
+    }
+}
