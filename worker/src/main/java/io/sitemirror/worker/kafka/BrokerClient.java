@@ -1,5 +1,6 @@
 package io.sitemirror.worker.kafka;
 
+import java.time.Duration;
 import io.sitemirror.worker.runtime.DaemonThreads;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -48,8 +49,13 @@ public final class BrokerClient {
             AbstractRequest.Builder<?> request,
             long createdMs,
             int timeoutMs,
+            long queueTimeoutMs,
             RequestCompletionHandler onCompletion,
-            Consumer<KafkaException> onFailure) {}
+            Consumer<KafkaException> onFailure) {
+        boolean isExpired(long nowMs) {
+            return nowMs - createdMs > queueTimeoutMs;
+        }
+    }
 
     private record SendQueue(Node node, ArrayDeque<UnsentRequest> requests) {}
 
@@ -164,6 +170,28 @@ public final class BrokerClient {
             int timeoutMs,
             Consumer<R> onResponse,
             Consumer<KafkaException> onFailure) {
+        send(brokerId, connectionIndex, request, timeoutMs, timeoutMs, onResponse, onFailure);
+    }
+
+    /** Like {@link #send}, but fails a request that its connection does not accept within {@code queueTimeout}, as a throttled one may not. */
+    public <R extends AbstractResponse> void sendWithin(
+            Duration queueTimeout,
+            int brokerId,
+            int connectionIndex,
+            AbstractRequest.Builder<?> request,
+            Consumer<R> onResponse,
+            Consumer<KafkaException> onFailure) {
+        send(brokerId, connectionIndex, request, requestTimeoutMs, queueTimeout.toMillis(), onResponse, onFailure);
+    }
+
+    private <R extends AbstractResponse> void send(
+            int brokerId,
+            int connectionIndex,
+            AbstractRequest.Builder<?> request,
+            int timeoutMs,
+            long queueTimeoutMs,
+            Consumer<R> onResponse,
+            Consumer<KafkaException> onFailure) {
         Node node = findNode(brokerId, connectionIndex, time.milliseconds());
         if (node == null) {
             fail(
@@ -174,7 +202,7 @@ public final class BrokerClient {
                                     : "Broker " + brokerId + " is not in the cluster metadata"));
             return;
         }
-        sendToNode(node, request, timeoutMs, onResponse, onFailure);
+        sendToNode(node, request, timeoutMs, queueTimeoutMs, onResponse, onFailure);
     }
 
     /** Like {@link #send}, also for a bootstrap server, whose negative ID can equal {@link #ANY_BROKER}. */
@@ -184,6 +212,16 @@ public final class BrokerClient {
             int timeoutMs,
             Consumer<R> onResponse,
             Consumer<KafkaException> onFailure) {
+        sendToNode(node, request, timeoutMs, timeoutMs, onResponse, onFailure);
+    }
+
+    private <R extends AbstractResponse> void sendToNode(
+            Node node,
+            AbstractRequest.Builder<?> request,
+            int timeoutMs,
+            long queueTimeoutMs,
+            Consumer<R> onResponse,
+            Consumer<KafkaException> onFailure) {
         long nowMs = time.milliseconds();
         if (node.id() < 0) {
             router.recordFallback(node, nowMs);
@@ -191,7 +229,7 @@ public final class BrokerClient {
         enqueueRequest(
                 node,
                 new UnsentRequest(
-                        request, nowMs, timeoutMs, response -> complete(response, onResponse, onFailure), onFailure));
+                        request, nowMs, timeoutMs, queueTimeoutMs, response -> complete(response, onResponse, onFailure), onFailure));
     }
 
     private void enqueueRequest(Node node, UnsentRequest request) {
@@ -223,7 +261,9 @@ public final class BrokerClient {
         for (Iterator<SendQueue> queues = sendQueues.values().iterator(); queues.hasNext(); ) {
             SendQueue queue = queues.next();
             boolean wasClosed = !router.hasSocket(queue.node());
-            while (!queue.requests().isEmpty() && client.ready(queue.node(), nowMs)) {
+            while (!queue.requests().isEmpty()
+ && !queue.requests().element().isExpired(nowMs)
+ && client.ready(queue.node(), nowMs)) {
                 UnsentRequest unsent = queue.requests().remove();
                 client.send(
                         client.newClientRequest(
@@ -316,11 +356,11 @@ public final class BrokerClient {
                         authenticationFailure != null
                                 ? authenticationFailure
                                 : new DisconnectException("Cannot connect to broker " + queue.node()));
-            } else if (nowMs - unsent.createdMs() > unsent.timeoutMs()) {
+            } else if (unsent.isExpired(nowMs)) {
                 fail(
                         unsent.onFailure(),
                         new TimeoutException(
-                                "Broker " + queue.node() + " accepted no request for " + unsent.timeoutMs() + " ms"));
+                                "Broker " + queue.node() + " accepted no request for " + unsent.queueTimeoutMs() + " ms"));
             } else {
                 return false;
             }

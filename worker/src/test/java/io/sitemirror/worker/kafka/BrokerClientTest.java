@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.requests.ListGroupsRequest;
 import org.apache.kafka.common.requests.MetadataRequest;
@@ -47,6 +48,18 @@ class BrokerClientTest {
         systemTime.stepMs = -Duration.ofHours(1).toMillis();
 
         pollUntil("the request has timed out", () -> !failures.isEmpty());
+    }
+
+    @Test
+    void doesNotSendARequestAfterItsQueueTimeout() throws IOException {
+        startCluster(false);
+        assertThat(findRespondingBroker(0)).isZero();
+        List<Object> results = new ArrayList<>();
+
+        client.sendWithin(Duration.ofMillis(-1), 0, 1, new MetadataRequest.Builder(List.of(), false), results::add, results::add);
+        pollUntil("the request has ended", () -> !results.isEmpty());
+
+        assertThat(results).singleElement().isInstanceOf(TimeoutException.class);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.sitemirror.worker.kafka.produce;
 
+import java.time.Duration;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.sitemirror.worker.kafka.BrokerClient;
@@ -219,7 +220,7 @@ final class ProduceQueue {
             EpochConfirmation confirmation = new EpochConfirmation(
                     appends.values(), unsentAppends, connectedNanos.get(connectionIndex), eventLoop.getNanoTime());
             if (confirmation.getUnconfirmedAppends().isEmpty()) {
-                send();
+                send(confirmation);
                 return;
             }
             brokers.<OffsetsForLeaderEpochResponse>send(
@@ -254,7 +255,7 @@ final class ProduceQueue {
             if (appends.isEmpty()) {
                 releaseConnection();
             } else {
-                send();
+                send(confirmation);
             }
         }
 
@@ -280,7 +281,7 @@ final class ProduceQueue {
             sendRequests();
         }
 
-        private void send() {
+        private void send(EpochConfirmation confirmation) {
             sentNanos = eventLoop.getNanoTime();
             batchBuffer = allocateBuffer(Math.toIntExact(size));
             appends.values().removeIf(append -> !encodeAppend(append));
@@ -291,7 +292,9 @@ final class ProduceQueue {
             }
             // The broker's timeout is the shorter one, so that it reports the partitions that did replicate.
             data.setAcks((short) -1).setTimeoutMs(brokers.getRequestTimeoutMs() / 2);
-            brokers.send(brokerId, connectionIndex, ProduceRequest.builder(data), this::onResponse, this::onFailure);
+            // A throttled connection must not send the batches after their evidence has expired.
+            Duration queueTimeout = EpochConfirmation.TIMEOUT.minusNanos(eventLoop.getNanoTime() - confirmation.getStartNanos());
+            brokers.sendWithin(queueTimeout, brokerId, connectionIndex, ProduceRequest.builder(data), this::onResponse, this::onFailure);
         }
 
         private void onResponse(ProduceResponse response) {
