@@ -26,3 +26,7 @@ That replaces a skip which needs a move by a loss which needs none.
 **Rejected on paper.** Holding conversions while both topics are unreadable misses partitions below `min.insync.replicas`, which can be read but not written.
 
 **Cost.** Each new loss evaluates the positions of its partition again.
+
+**Fourth fix.** While neither topic has a gap, every copied record carries it in `sitemirror.gaps`, and `MapRecovery` restores it from there. Marking only the first record after the gap was rejected on paper:
+a reader that is far behind maps only the first record and the tail. The value starts with the origin header's, so that a forwarded one does not count.
+`GapDurabilityTest` has a loss and a divergence, with and without a crash. It costs about 100 bytes per record during such an outage.

@@ -26,3 +26,11 @@ With an expired state that cannot be decided: a deleted offset that held a recor
 `OpenSinkBugsTest.copiesOnceIfACrashedOwnersLastRecordsAreDeleted` is expected to fail.
 
 With truncations too, the simulation skipped records, with and without the fix: [a deletion can hide a truncation](bug-deletion-hides-truncation.md).
+
+## An owner that stored no record
+
+**Failed attempt.** Such an owner's epoch is later than the stored one and starts at sequence 0, so the state's sequence was taken for the number of unstored records. A scenario test passed, but seed 483 of
+`SinkSimulationTest.skipsNoRecordIfCopiesAreEmptiedAfterCrashes` then had a copy that was no prefix of its origin. The cause was not traced. Nothing shows that this owner started directly after the stored record, and equal timestamps defeat the check of the count.
+The map would have to name each new producer with its first sequence, which would cover only an owner's first 200 ms.
+
+Since [copies follow their origin's log start](../docs/retention.md), the origin has normally deleted whatever a copy deletes. The duplicates then need a `DeleteRecords` by an operator, or a retention override.

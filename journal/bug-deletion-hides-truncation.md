@@ -40,3 +40,10 @@ Storing the sequence before each fence would separate them, but no takeover coul
 `HiddenTruncationTest.reportsTheCopyIfAFenceHasReplacedTheProducerState` and `OffsetSyncScenarioTest.resumesAtATruncationThatADeletionHasHidden` are expected to fail.
 
 The loss stays unreported only if exactly as many entries replaced the lost ones, and none has a producer state: the copy had no owner for `producer.id.expiration.ms` or until its broker restarted, or an application without idempotence wrote them.
+
+## Storing the truncation before the fence
+
+No sequence needs to be stored. If the stored map is from an earlier leader epoch, `TruncationCheck` validates it before the first marker. Only if records are lost does the takeover wait, until the shorter map is stored.
+`HiddenTruncationTest.losesNoRecord` now requires every record in its 1,000 histories; it used to accept `copy_unverified` instead. A takeover after an election costs two more lookups.
+The first version ended the recovery at the stored epoch's end. That epoch can be older than the last records, so two seeds of `PositionSimulationTest` reported a truncation that had not happened.
+What remains needs a worker that fences without having read the syncs, or an expired producer state.

@@ -36,3 +36,20 @@ A review then showed a skip of up to two records after a prompt unclean election
 **Wrong guess.** That no replica can leave the in-sync set and be elected within 10 s. On an idle partition, it can have left long before the sample.
 
 **Tests.** `StaleEpochRestartTest.commitThatPrecedesTheWorkersMetadataUpdateIsExact` is expected to fail. `commitInATailThatIsLostInAnOutageKeepsItsEpoch` has the history that the attempt broke.
+
+## Proof from the next epoch
+
+The argument above holds for an election that may have been unclean. Most cannot have been. With `unclean.leader.election.enable=false`, a log loses committed records only by a manual election or by the crash of all
+in-sync replicas. The partition has no leader before either, and that period has an epoch of its own. If the very next epoch had a leader, the election was therefore clean, and no sample is needed.
+The log shows that if the epoch is the current one or has records. Kafka forgets an empty epoch, so a sample of it stands in.
+
+With several replicas, that proof replaces the samples: an unproven commit stays in its epoch, which closes the skip of [a tail between two samples](bug-unseen-lost-tail.md#unavoidable) there. `ReplicatedElectionTest` has both.
+With one replica every election follows a period without a leader, so the samples still decide, and both remainders stay. Dropping them would stop Sarama's positions for five minutes after each restart of such a broker.
+
+A commit in the cached epoch was taken as consistent for up to 5 s after an election. The new epoch's [history ID](history-ids.md) now makes the worker refresh its metadata first. Looking up the epoch's end for every commit would close the
+remaining interval, and was rejected on paper: it would suspend 50,000 conversions per second. The position shard can close it by converting a commit again when its partition is invalidated.
+
+The setting is read when the commit is judged. An operator who disables it directly after an automatic unclean election defeats the proof.
+
+On three real sites with one broker each, `023d4171` translated 12 of 12 such commits exactly after a `SIGKILL` of the broker, 3 s after the topics were copied. The one failure in six runs that an independent test reported was not reproduced.
+A restart before the first sample would explain it.

@@ -1,6 +1,7 @@
 package io.sitemirror.testbed.checker;
 
 import io.sitemirror.client.OriginHeader;
+import io.sitemirror.worker.offsetsync.map.GapHeader;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.zip.CRC32C;
@@ -96,12 +97,12 @@ public record EventId(int partitionId, int sequence) {
         addInt(checksum, (int) timestamp);
         addField(checksum, key, false);
         addField(checksum, value, !idInHeader);
-        for (int index = 0; index < headers.length; index++) {
+        boolean copied = headers.length > 0 && headers[headers.length - 1].key().equals(OriginHeader.KEY);
+        int originHeaderCount = headers.length - (copied ? GapHeader.countAddedHeaders(headers) : 0);
+        for (int index = 0; index < originHeaderCount; index++) {
             Header header = headers[index];
-            if (index < headers.length - 1 || !header.key().equals(OriginHeader.KEY)) {
-                addField(checksum, ByteBuffer.wrap(header.key().getBytes(StandardCharsets.UTF_8)), false);
-                addField(checksum, Utils.wrapNullable(header.value()), idInHeader && index == 0);
-            }
+            addField(checksum, ByteBuffer.wrap(header.key().getBytes(StandardCharsets.UTF_8)), false);
+            addField(checksum, Utils.wrapNullable(header.value()), idInHeader && index == 0);
         }
         return (int) checksum.getValue();
     }

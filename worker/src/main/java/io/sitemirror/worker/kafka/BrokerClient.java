@@ -1,7 +1,7 @@
 package io.sitemirror.worker.kafka;
 
-import java.time.Duration;
 import io.sitemirror.worker.runtime.DaemonThreads;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -229,7 +229,12 @@ public final class BrokerClient {
         enqueueRequest(
                 node,
                 new UnsentRequest(
-                        request, nowMs, timeoutMs, queueTimeoutMs, response -> complete(response, onResponse, onFailure), onFailure));
+                        request,
+                        nowMs,
+                        timeoutMs,
+                        queueTimeoutMs,
+                        response -> complete(response, onResponse, onFailure),
+                        onFailure));
     }
 
     private void enqueueRequest(Node node, UnsentRequest request) {
@@ -262,8 +267,8 @@ public final class BrokerClient {
             SendQueue queue = queues.next();
             boolean wasClosed = !router.hasSocket(queue.node());
             while (!queue.requests().isEmpty()
- && !queue.requests().element().isExpired(nowMs)
- && client.ready(queue.node(), nowMs)) {
+                    && !queue.requests().element().isExpired(nowMs)
+                    && client.ready(queue.node(), nowMs)) {
                 UnsentRequest unsent = queue.requests().remove();
                 client.send(
                         client.newClientRequest(
@@ -359,8 +364,8 @@ public final class BrokerClient {
             } else if (unsent.isExpired(nowMs)) {
                 fail(
                         unsent.onFailure(),
-                        new TimeoutException(
-                                "Broker " + queue.node() + " accepted no request for " + unsent.queueTimeoutMs() + " ms"));
+                        new TimeoutException("Broker " + queue.node() + " accepted no request for "
+                                + unsent.queueTimeoutMs() + " ms"));
             } else {
                 return false;
             }

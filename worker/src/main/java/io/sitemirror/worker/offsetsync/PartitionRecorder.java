@@ -102,6 +102,11 @@ public interface PartitionRecorder {
         return false;
     }
 
+    /** Returns the encoded gaps that the next records must carry because no internal topic has them, or null. */
+    default byte @Nullable [] findUnstoredGaps() {
+        return null;
+    }
+
     /** Stores what has been recorded, and releases the recorder. */
     void close();
 }

@@ -18,6 +18,19 @@ public interface SyncRecorder {
     /** Passes a recently stored tail of a copy, or null, to {@code onResult}, which may run inside this call. */
     void findStoredTail(TopicIdPartition partition, Consumer<@Nullable StoredTail> onResult);
 
+    /**
+     * Must precede a fence. If the copy has lost stored records, stores its shorter map first: the fence takes their offsets
+     * and erases their producer's sequence, so nothing would show the loss once the marker is deleted. Does not wait for syncs
+     * that cannot be read.
+     *
+     * @param onResult receives the loss if only producer states showed it, otherwise null; it may run inside this call
+     */
+    default Cancellable storeTruncation(
+            TopicIdPartition partition, int leaderEpoch, Consumer<@Nullable DeletedEpochEnd> onResult) {
+        onResult.accept(null);
+        return () -> {};
+    }
+
     /** Returns what this site has stored about the histories of the origin of {@code copy}. It is empty until it is loaded. */
     default OriginHistory getHistory(TopicPartition copy) {
         return OriginHistory.EMPTY;

@@ -306,6 +306,15 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
     }
 
     @Override
+    public void onTruncationStored(DeletedEpochEnd loss) {
+        problems.reportCopyTruncated(loss.validEndOffset(), Math.max(loss.storedEndOffset(), acknowledgedEndOffset));
+        if (!loss.verified()) {
+            problems.reportUnverifiedCopy(loss.validEndOffset());
+        }
+        acknowledgedEndOffset = 0;
+    }
+
+    @Override
     public void onFenced(FenceScan.Result fence) {
         problems.reportForeignRecord(fence.tail().getForeignOffset());
         truncationReported = fence.end().offset() <= acknowledgedEndOffset;
@@ -608,7 +617,8 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
         state = State.BUSY;
         RecordSelection records = queue.selectRecords(
                 Math.min(batchSizeLimit, settings.topic().maxMessageBytes()),
-                settings.topic().origin().isCompacted());
+                settings.topic().origin().isCompacted(),
+                getOpenCopy().recorder().findUnstoredGaps());
         lastBatch = new BatchSummary(records.getRecordCount(), records.getSize(), records.hasKeylessRecord());
         if (records.hasRecordWithoutTimestamp()) {
             context.requirements().requireRetentionMargin(partition.topic());

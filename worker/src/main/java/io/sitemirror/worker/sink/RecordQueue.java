@@ -397,19 +397,20 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
     }
 
     /** Selects the leading records, which stay queued until {@link #acknowledgeRecords}. */
-    RecordSelection selectRecords(int maxSize, boolean compacted) {
-        RecordSelection exact = selectRecords(maxSize, RecordSelection.Merging.NONE);
+    RecordSelection selectRecords(int maxSize, boolean compacted, byte @Nullable [] encodedGaps) {
+        RecordSelection exact = selectRecords(maxSize, RecordSelection.Merging.NONE, encodedGaps);
         if (!exact.endsAtBoundary()) {
             return exact;
         }
         RecordSelection merged = selectRecords(
                 maxSize,
-                compacted ? RecordSelection.Merging.CODECS : RecordSelection.Merging.CODECS_AND_NEGATIVE_TIMESTAMPS);
+                compacted ? RecordSelection.Merging.CODECS : RecordSelection.Merging.CODECS_AND_NEGATIVE_TIMESTAMPS,
+                encodedGaps);
         return merged.justifiesMerging() ? merged : exact;
     }
 
-    private RecordSelection selectRecords(int maxSize, RecordSelection.Merging merging) {
-        RecordSelection selection = new RecordSelection(maxSize, merging);
+    private RecordSelection selectRecords(int maxSize, RecordSelection.Merging merging, byte @Nullable [] encodedGaps) {
+        RecordSelection selection = new RecordSelection(maxSize, merging, encodedGaps);
         int firstIndex = headRecordIndex;
         for (Entry entry : entries) {
             if (!(entry instanceof Records records && selection.addRecords(records.block(), firstIndex))) {

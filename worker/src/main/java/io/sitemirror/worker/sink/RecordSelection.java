@@ -10,12 +10,15 @@ import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.kafka.fetch.RecordIterator;
 import io.sitemirror.worker.kafka.produce.ProduceBatch;
+import io.sitemirror.worker.offsetsync.map.GapHeader;
 import io.sitemirror.worker.sink.fence.PendingRecords;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.header.Header;
+import org.jspecify.annotations.Nullable;
 
 /** The consecutive records that will form one batch. */
 final class RecordSelection implements PendingRecords {
@@ -24,6 +27,8 @@ final class RecordSelection implements PendingRecords {
     private static final int MIN_FULL_BATCH_BOUNDARY_COUNT = 8;
     /** Key, value and their lengths, plus one byte each by which the header count and record length can grow. */
     private static final int ORIGIN_HEADER_SIZE = OriginHeader.KEY.length() + OriginHeader.SIZE + 4;
+
+    private static final int GAP_HEADER_OVERHEAD = GapHeader.KEY.length() + OriginHeader.SIZE + 6;
 
     /** A part of a block, so that a queued batch has no objects per record. */
     private record Range(PackedRecords records, int startIndex, int endIndex) {}
@@ -39,6 +44,8 @@ final class RecordSelection implements PendingRecords {
 
     private final int maxSize;
     private final Merging merging;
+    private final byte @Nullable [] encodedGaps;
+    private final int addedHeaderSize;
     private String blockCodec = NO_CODEC;
     private int boundaryCount;
     private Uuid topicId = Uuid.ZERO_UUID;
@@ -58,6 +65,13 @@ final class RecordSelection implements PendingRecords {
 
     /** Creates a selection of up to {@code maxSize} bytes before compression, or of one larger record. */
     RecordSelection(int maxSize, Merging merging) {
+        this(maxSize, merging, null);
+    }
+
+    /** Each record gets a {@link GapHeader} with {@code encodedGaps}, unless those are null. */
+    RecordSelection(int maxSize, Merging merging, byte @Nullable [] encodedGaps) {
+        this.encodedGaps = encodedGaps;
+        addedHeaderSize = ORIGIN_HEADER_SIZE + (encodedGaps == null ? 0 : GAP_HEADER_OVERHEAD + encodedGaps.length);
         this.merging = merging;
         this.maxSize = maxSize;
     }
@@ -69,7 +83,7 @@ final class RecordSelection implements PendingRecords {
         int index = firstIndex;
         for (; index < records.size(); index++) {
             int recordSize = ProduceBatch.getMaxRecordSize(records.getDataSize(index), records.getHeaderCount(index))
-                    + ORIGIN_HEADER_SIZE;
+                    + addedHeaderSize;
             boolean negative = records.getTimestamp(index) < -1;
             if (recordCount > 0) {
                 if (records.getLeaderEpoch(index) != leaderEpoch) {
@@ -122,7 +136,7 @@ final class RecordSelection implements PendingRecords {
 
     @Override
     public long estimateOriginSize() {
-        return (long) encodedSize * (size - recordCount * ORIGIN_HEADER_SIZE) / size;
+        return (long) encodedSize * (size - recordCount * addedHeaderSize) / size;
     }
 
     @Override
@@ -186,10 +200,14 @@ final class RecordSelection implements PendingRecords {
     }
 
     private void encodeRecord(OriginRecord record, ProduceBatch.Builder batch) {
-        Header[] headers = new Header[record.headers().length + 1];
-        System.arraycopy(record.headers(), 0, headers, 0, headers.length - 1);
-        headers[headers.length - 1] = ProduceBatch.createHeader(
-                OriginHeader.KEY, new OriginHeader(topicId, record.leaderEpoch(), record.offset()).encode());
+        int originCount = record.headers().length;
+        Header[] headers = Arrays.copyOf(record.headers(), originCount + (encodedGaps == null ? 1 : 2), Header[].class);
+        byte[] originValue = new OriginHeader(topicId, record.leaderEpoch(), record.offset()).encode();
+        if (encodedGaps != null) {
+            headers[originCount] =
+                    ProduceBatch.createHeader(GapHeader.KEY, GapHeader.createValue(originValue, encodedGaps));
+        }
+        headers[headers.length - 1] = ProduceBatch.createHeader(OriginHeader.KEY, originValue);
         batch.addRecord(record.timestamp(), record.key(), record.value(), headers);
     }
 }

@@ -4,6 +4,7 @@ import io.sitemirror.client.OriginHeader;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.kafka.fetch.RecordIterator;
+import io.sitemirror.worker.offsetsync.map.GapHeader;
 import java.util.Arrays;
 import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
@@ -68,7 +69,7 @@ final class OriginRun {
                     copy.timestamp(),
                     copy.key(),
                     copy.value(),
-                    Arrays.copyOf(headers, headers.length - 1));
+                    Arrays.copyOf(headers, headers.length - GapHeader.countAddedHeaders(headers)));
         }
 
         @Override

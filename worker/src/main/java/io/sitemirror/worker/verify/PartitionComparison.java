@@ -2,6 +2,7 @@ package io.sitemirror.worker.verify;
 
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
+import io.sitemirror.worker.offsetsync.map.GapHeader;
 import io.sitemirror.worker.proto.DigestRange;
 import io.sitemirror.worker.proto.DigestResult;
 import io.sitemirror.worker.proto.RecordDigest;
@@ -108,7 +109,10 @@ final class PartitionComparison {
             }
         }
         lastHeader = header;
-        pendingRecords.add(hasher.hashRecord(record, header.offset(), headers.subList(0, headers.size() - 1)));
+        pendingRecords.add(hasher.hashRecord(
+                record,
+                header.offset(),
+                headers.subList(0, headers.size() - GapHeader.countAddedHeaders(record.headers()))));
         pendingEpochs.add(header.leaderEpoch());
     }
 

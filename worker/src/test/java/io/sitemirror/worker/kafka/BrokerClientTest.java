@@ -56,7 +56,8 @@ class BrokerClientTest {
         assertThat(findRespondingBroker(0)).isZero();
         List<Object> results = new ArrayList<>();
 
-        client.sendWithin(Duration.ofMillis(-1), 0, 1, new MetadataRequest.Builder(List.of(), false), results::add, results::add);
+        client.sendWithin(
+                Duration.ofMillis(-1), 0, 1, new MetadataRequest.Builder(List.of(), false), results::add, results::add);
         pollUntil("the request has ended", () -> !results.isEmpty());
 
         assertThat(results).singleElement().isInstanceOf(TimeoutException.class);

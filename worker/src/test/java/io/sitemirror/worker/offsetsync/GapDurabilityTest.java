@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.client.OriginPosition;
-import io.sitemirror.testing.KnownBug;
+import io.sitemirror.worker.offsetsync.map.GapHeader;
 import io.sitemirror.worker.offsetsync.store.SyncTopic;
 import io.sitemirror.worker.testing.SimulatedLog;
 import java.util.List;
+import org.apache.kafka.common.header.Header;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Gaps that no header shows outlast the faults of their shard of the offset syncs. */
@@ -47,13 +49,60 @@ class GapDurabilityTest extends SyncScenario {
         assertCommitHasTheLoss();
     }
 
-    @Test
-    void lossDuringAnOutageOfBothTopicsIsInCommits() {
-        site.getSyncLog().setHealth(SimulatedLog.Health.LEADERLESS);
-        site.cluster.getLog(SyncTopic.GAPS).setHealth(SimulatedLog.Health.LEADERLESS);
-        copyAfterALoss();
+    @ParameterizedTest
+    @CsvSource({"0, false", "2000, false", "2000, true"})
+    void lossDuringAnOutageOfBothTopicsIsInCommits(int laterRecordCount, boolean ownerCrashes) {
+        failBothTopics();
+        copyRecords(110, 111);
+        recorder.recordLoss(createPosition(200));
+        copyRecords(200, 210);
+        if (ownerCrashes) {
+            sink.process.kill();
+            takeOver();
+            site.advanceSeconds(3);
+        }
+        copyRecords(210, 210 + laterRecordCount);
 
-        KnownBug.expectFailure("commit-without-syncs", "gaps", this::assertCommitHasTheLoss);
+        assertThat(convertCommitAfter(COPY, 16, -1, createOriginCommit(105)).gaps())
+                .containsExactly(new OriginGap(createPosition(111), createPosition(200)));
+    }
+
+    @Test
+    void divergenceSurvivesACrashInAnOutageOfBothTopics() {
+        failBothTopics();
+        recorder.recordStart(createPosition(104));
+        site.copyRecord(recorder, new OriginHeader(origin.getTopicId(), 1, 112));
+        sink.process.kill();
+        site.advanceSeconds(2);
+        site.getSyncLog().setHealth(SimulatedLog.Health.WRITABLE);
+        site.cluster.getLog(SyncTopic.GAPS).setHealth(SimulatedLog.Health.WRITABLE);
+        takeOver();
+
+        ConvertedCommit commit = new ConvertedCommit(new OriginPosition(origin.getTopicId(), 1, 113), true, List.of());
+        assertThat(translateCommit(COPY, commit).offset()).isEqualTo(5);
+    }
+
+    @Test
+    void recordsCarryGapsOnlyWhileNeitherTopicHasThem() {
+        failBothTopics();
+        copyAfterALoss();
+        assertThat(recorder.findUnstoredGaps()).isNotNull();
+
+        site.cluster.getLog(SyncTopic.GAPS).setHealth(SimulatedLog.Health.WRITABLE);
+        site.advanceSeconds(3);
+
+        assertThat(recorder.findUnstoredGaps()).isNull();
+    }
+
+    @Test
+    void forwardedGapHeaderIsAnOrdinaryHeader() {
+        failBothTopics();
+        copyAfterALoss();
+        Header[] headers = copy.getRecordHistory().get(10).headers();
+        Header[] forwarded = {headers[0], copy.getRecordHistory().get(11).headers()[1]};
+
+        assertThat(GapHeader.countAddedHeaders(headers)).isEqualTo(2);
+        assertThat(GapHeader.countAddedHeaders(forwarded)).isEqualTo(1);
     }
 
     @ParameterizedTest
@@ -102,6 +151,12 @@ class GapDurabilityTest extends SyncScenario {
         takeOver();
 
         assertThat(site.cluster.getLog(SyncTopic.GAPS).getEndOffset()).isEqualTo(1);
+    }
+
+    private void failBothTopics() {
+        site.writesGapHeaders = true;
+        site.getSyncLog().setHealth(SimulatedLog.Health.LEADERLESS);
+        site.cluster.getLog(SyncTopic.GAPS).setHealth(SimulatedLog.Health.LEADERLESS);
     }
 
     private void copyAfterALoss() {

@@ -9,6 +9,7 @@ import io.sitemirror.client.OriginHeader;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
+import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.offsetsync.LocalPosition.Kind;
 import io.sitemirror.worker.offsetsync.SimulatedSyncSite.Worker;
 import io.sitemirror.worker.offsetsync.map.CopyId;
@@ -19,9 +20,12 @@ import io.sitemirror.worker.status.Problem;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OffsetSyncScenarioTest extends SyncScenario {
     @Test
@@ -89,6 +93,32 @@ class OffsetSyncScenarioTest extends SyncScenario {
         assertThat(toOrigin(13, -1).offset()).isBetween(110L, 112L);
         assertThat(toOrigin(16, -1)).isEqualTo(createPosition(115));
         assertThat(toLocal(112)).isEqualTo(new LocalPosition(16, Kind.RAISED));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void storesAShorterMapBeforeAFenceOnlyIfRecordsAreLost(boolean truncated) {
+        copy.electLeader();
+        // The sink has not seen the election yet.
+        long offset = copy.appendRecords(
+                SimulatedSyncSite.SINK_PRODUCER, 10, List.of(new LogRecord(0, 0, null, null, new Header[] {
+                    new RecordHeader(OriginHeader.KEY, new OriginHeader(origin.getTopicId(), 0, 110).encode())
+                })));
+        recorder.recordAppend(offset, 0, 110);
+        recorder.recordCopyEnd(offset + 1, 0);
+        site.advanceSeconds(1);
+        if (truncated) {
+            copy.truncate(8);
+        }
+
+        sink.recorder.storeTruncation(site.getIdPartition(COPY), copy.getLeaderEpoch(), loss -> {});
+        site.advanceSeconds(1);
+
+        assertThat(sink.store
+                        .getIndex()
+                        .getMap(CopyId.of(site.getIdPartition(COPY)))
+                        .getRecordsEndOffset())
+                .isEqualTo(truncated ? 8 : 12);
     }
 
     @Test

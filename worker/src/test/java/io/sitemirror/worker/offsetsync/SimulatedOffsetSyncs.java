@@ -1,6 +1,7 @@
 package io.sitemirror.worker.offsetsync;
 
 import io.sitemirror.worker.kafka.LeaderEpochs;
+import io.sitemirror.worker.kafka.LeaderEpochs.ElectionPolicy;
 import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.offsetsync.log.EpochMonitor;
@@ -96,6 +97,12 @@ public class SimulatedOffsetSyncs implements SyncTopic, LeaderEpochs {
     @Override
     public int getLeaderEpoch(TopicIdPartition partition) {
         return leaderEpochs.getOrDefault(partition, -1);
+    }
+
+    @Override
+    public ElectionPolicy findElectionPolicy(TopicIdPartition partition) {
+        SimulatedLog log = cluster.getLog(partition.topicPartition());
+        return log == null ? null : log.getElectionPolicy();
     }
 
     @Override

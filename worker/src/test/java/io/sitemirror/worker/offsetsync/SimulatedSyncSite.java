@@ -6,6 +6,7 @@ import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
+import io.sitemirror.worker.offsetsync.map.GapHeader;
 import io.sitemirror.worker.offsetsync.store.SyncTopic;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.status.ProblemRegistry;
@@ -46,6 +47,7 @@ final class SimulatedSyncSite {
     UnaryOperator<LogReader> readerDecorator = UnaryOperator.identity();
     long copiedEndOffset = Long.MAX_VALUE;
     boolean syncWritesLost;
+    boolean writesGapHeaders;
     ProducerIdentity sinkProducer = SINK_PRODUCER;
     final List<Worker> workers = new ArrayList<>();
     private final Map<ProducerIdentity, Integer> recordCounts = new HashMap<>();
@@ -85,7 +87,13 @@ final class SimulatedSyncSite {
     /** Appends one record to the copy and records it, as a sink does, and returns its offset. */
     long copyRecord(PartitionRecorder recorder, OriginHeader header) {
         SimulatedLog log = cluster.getLog(COPY);
-        Header[] headers = {new RecordHeader(OriginHeader.KEY, header.encode())};
+        Header originHeader = new RecordHeader(OriginHeader.KEY, header.encode());
+        byte[] gaps = writesGapHeaders ? recorder.findUnstoredGaps() : null;
+        Header[] headers = gaps == null
+                ? new Header[] {originHeader}
+                : new Header[] {
+                    new RecordHeader(GapHeader.KEY, GapHeader.createValue(header.encode(), gaps)), originHeader
+                };
         LogRecord record = new LogRecord(0, scheduler.getCurrentTimeMillis(), null, null, headers);
         int sequence = recordCounts.merge(sinkProducer, 1, Integer::sum) - 1;
         long offset = log.appendRecords(sinkProducer, sequence, List.of(record));

@@ -1,6 +1,5 @@
 package io.sitemirror.worker.sink;
 
-import static io.sitemirror.testing.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.worker.offsetsync.SimulatedOffsetSyncs;
@@ -43,16 +42,17 @@ class HiddenTruncationTest {
     }
 
     @Test
-    void reportsTheCopyIfAFenceHasReplacedTheProducerState() {
+    void writesNoFenceOverLostRecordsUntilTheirLossIsStored() {
         History history = new History(FENCE);
         history.loseRecords(1);
         history.runOwnerWithoutStoring(0);
         history.deleteCopy();
-
         history.runOwner();
 
-        assertThat(history.getProblemKinds()).containsExactly(PartitionProblems.COPY_UNVERIFIED);
-        expectFailure("deletion-hides-truncation", "copy of partition 0", history.fixture::assertCopiesComplete);
+        history.fixture.assertCopiesComplete();
+        assertThat(history.getProblemKinds())
+                .contains(PartitionProblems.COPY_TRUNCATED)
+                .doesNotContain(PartitionProblems.COPY_UNVERIFIED);
     }
 
     @Test
@@ -90,7 +90,7 @@ class HiddenTruncationTest {
     }
 
     @Test
-    void losesNoRecordUnreported() {
+    void losesNoRecord() {
         Seeds.runAll(seed -> {
             Random random = new Random(new SplittableRandom(seed).nextLong());
             History history = new History(random.nextBoolean() ? FENCE : CLAIM);
@@ -109,9 +109,7 @@ class HiddenTruncationTest {
 
             history.runOwner();
 
-            if (!history.getProblemKinds().contains(PartitionProblems.COPY_UNVERIFIED)) {
-                assertThat(history.fixture.getCopiedHeaders(0)).containsAll(history.fixture.getExpectedHeaders(0));
-            }
+            assertThat(history.fixture.getCopiedHeaders(0)).containsAll(history.fixture.getExpectedHeaders(0));
         });
     }
 

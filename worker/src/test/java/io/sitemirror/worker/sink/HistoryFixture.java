@@ -40,13 +40,13 @@ final class HistoryFixture implements AutoCloseable {
     private SinkFixture.Worker sink;
     private long recordCount;
 
-    HistoryFixture(long seed, String cleanupPolicy) {
+    HistoryFixture(long seed) {
         lane = new DataLaneFixture(new Random(seed), UnaryOperator.identity());
         target = new SinkFixture(lane.simulation, new Random(seed), 1, 1);
         copy = target.getLog(0);
         target.productionSyncs = new ArrayList<>();
         target.feedFactory = process -> lane.feed;
-        createTopic(cleanupPolicy);
+        createTopic();
         lane.restartWithHistoryIds(() -> {});
         startSink();
     }
@@ -56,11 +56,10 @@ final class HistoryFixture implements AutoCloseable {
         lane.close();
     }
 
-    void createTopic(String cleanupPolicy) {
+    void createTopic() {
         lane.createExportedTopic(ORIGIN.topic(), 1);
         origin = lane.getLog(ORIGIN.topic(), 0);
-        OriginTopic topic = new OriginTopic(
-                "north", ORIGIN.topic(), origin.getTopicId(), 1, Map.of("cleanup.policy", cleanupPolicy));
+        OriginTopic topic = new OriginTopic("north", ORIGIN.topic(), origin.getTopicId(), 1, Map.of());
         RemoteTopic remoteTopic = new RemoteTopic(topic, COPY.topic(), copy.getTopicId(), 1, 1_000, true);
         lane.catalog.set(new TopicCatalog(true, Map.of(topic.name(), topic), Map.of(), Map.of()));
         target.catalog.set(new TopicCatalog(true, Map.of(), Map.of(COPY.topic(), remoteTopic), Map.of()));
@@ -78,6 +77,16 @@ final class HistoryFixture implements AutoCloseable {
             sink.task().close();
             sink = null;
             advanceSeconds(1);
+        }
+    }
+
+    /** Replaces the sink's worker, if it runs, without a final write of its syncs. */
+    void crashSinkAfter(int delayMs) {
+        if (sink != null) {
+            target.advanceMillis(delayMs);
+            sink.process().kill();
+            stopSink();
+            startSink();
         }
     }
 

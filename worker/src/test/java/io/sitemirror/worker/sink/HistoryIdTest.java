@@ -5,12 +5,17 @@ import static io.sitemirror.worker.sink.HistoryFixture.ORIGIN;
 import static io.sitemirror.worker.sink.HistoryFixture.listSerialNumbers;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.history.HistoryEntry;
 import io.sitemirror.worker.history.HistoryPosition;
+import io.sitemirror.worker.kafka.LeaderEpochs;
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
+import io.sitemirror.worker.offsetsync.ConvertedCommit;
 import io.sitemirror.worker.offsetsync.LocalPosition;
 import io.sitemirror.worker.offsetsync.LocalPosition.Kind;
+import io.sitemirror.worker.offsetsync.SimulatedOffsetSyncs;
+import io.sitemirror.worker.offsetsync.map.GapHeader;
 import io.sitemirror.worker.sink.status.PartitionProblems;
 import io.sitemirror.worker.status.Problem;
 import io.sitemirror.worker.testing.SimulatedLog;
@@ -18,13 +23,16 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each test starts with the records 0 to 4 in leader epoch 0, and a backup of them. */
 class HistoryIdTest {
-    private HistoryFixture fixture = new HistoryFixture(1, "delete");
+    private final HistoryFixture fixture = new HistoryFixture(1);
     private HistoryFixture.Backup backup;
 
     @BeforeEach
@@ -102,12 +110,10 @@ class HistoryIdTest {
                 .containsExactlyInAnyOrder(PartitionProblems.ORIGIN_DIVERGED, "offsets_deleted");
     }
 
-    @Test
-    void repeatsNothingAfterACompactedOriginLosesManyEpochs() {
-        fixture.close();
-        fixture = new HistoryFixture(1, "compact");
-        fixture.appendIdentifiedRecords(5);
-        fixture.copy.compact(record -> record.timestamp() >= 2);
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+    void repeatsNothingAfterACompactedOriginLosesManyEpochs(int lastCommonEpoch) {
+        // The topic was not compacted when its sink started, so the copy has no archive of its ranges.
         for (int epoch = 1; epoch <= 12; epoch++) {
             fixture.origin.electLeader();
             for (int index = 0; index < 6; index++) {
@@ -116,9 +122,10 @@ class HistoryIdTest {
             }
             fixture.advanceSeconds(1);
         }
+        fixture.copy.compact(record -> record.timestamp() < 5 + 6 * lastCommonEpoch);
         long endOffset = fixture.copy.getEndOffset();
 
-        fixture.origin.truncate(5);
+        fixture.origin.truncate(fixture.origin.findEpochEnd(lastCommonEpoch).offset());
         fixture.appendIdentifiedRecords(1);
 
         assertThat(fixture.copy.getRecordHistory().stream().filter(record -> record.offset() >= endOffset))
@@ -202,6 +209,14 @@ class HistoryIdTest {
     }
 
     @Test
+    void unknownIdOfATopicThatNoLogHasTranslatesToTheLogStart() {
+        HistoryPosition position = new HistoryPosition(new Uuid(7, 7), 0, 3, 99);
+
+        assertThat(fixture.translateAtOrigin(position, 2)).isEqualTo(new LocalPosition(0, Kind.DIVERGED));
+        assertThat(fixture.translateInCopy(position, 2)).isEqualTo(new LocalPosition(0, Kind.DIVERGED));
+    }
+
+    @Test
     void stalledCopyFollowsAPositionAfterACleanElectionWithoutAVerdict() {
         fixture.copy.setHealth(SimulatedLog.Health.BELOW_MIN_ISR);
         copyNextEpoch(5);
@@ -222,12 +237,48 @@ class HistoryIdTest {
 
         fixture.lane.restartWithHistoryIds(() -> {
             fixture.getHistoriesLog().truncate(0);
-            fixture.createTopic("delete");
+            fixture.createTopic();
         });
         fixture.appendIdentifiedRecords(1);
 
         assertThat(getCopyHead().topicId()).isEqualTo(fixture.origin.getTopicId());
         assertThat(getCopyHead().incarnation()).isEqualTo(2);
+    }
+
+    @Test
+    void commitWithAStaleEpochIsExactBeforeTheWorkersNextMetadataUpdate() {
+        fixture.origin.setElectionPolicy(LeaderEpochs.ElectionPolicy.CLEAN_ONLY);
+        SimulatedOffsetSyncs other = fixture.lane.getOffsetSyncs(1);
+        other.histories.setLeaderCheck(() -> false);
+        fixture.commitAtOriginEnd();
+        fixture.waitForResult(() -> other.translator.convertCommit(ORIGIN, 5, 0, 1));
+        fixture.origin.electLeader();
+        fixture.appendRecords(5);
+        fixture.advanceSeconds(1);
+
+        ConvertedCommit commit = fixture.waitForResult(() -> other.translator.convertCommit(ORIGIN, 9, 0, 1));
+
+        assertThat(commit.position()).isEqualTo(new OriginPosition(fixture.origin.getTopicId(), 1, 9));
+    }
+
+    @Test
+    void sinkWritesALossIntoTheCopyWhileItCannotStoreIt() {
+        fixture.lane.restartWithHistoryIds(() -> {
+            fixture.target.cluster.getPartitions().stream()
+                    .filter(partition -> !partition.equals(COPY))
+                    .forEach(partition ->
+                            fixture.target.cluster.getLog(partition).setHealth(SimulatedLog.Health.LEADERLESS));
+            fixture.appendRecords(3);
+            fixture.origin.deleteRecordsBefore(7);
+        });
+        fixture.advanceSeconds(30);
+
+        assertThat(GapHeader.find(fixture.copy.getRecordHistory().get(5).headers())
+                        .losses())
+                .singleElement()
+                .satisfies(loss -> assertThat(List.of(
+                                loss.gap().start().offset(), loss.gap().end().offset()))
+                        .containsExactly(5L, 7L));
     }
 
     private HistoryEntry getCopyHead() {

@@ -3,6 +3,7 @@ package io.sitemirror.worker.sink;
 import static io.sitemirror.worker.sink.HistoryFixture.listSerialNumbers;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sitemirror.worker.history.HistoryEntry;
 import io.sitemirror.worker.history.HistoryPosition;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.offsetsync.LocalPosition;
@@ -17,13 +18,13 @@ import org.junit.jupiter.api.Test;
 class HistorySimulationTest {
     private static final int SEED_DIVISOR = 5;
 
-    private record Commit(HistoryPosition position, List<Long> readRecords) {}
+    private record Commit(HistoryPosition position, List<Long> readRecords, boolean inCopy) {}
 
     @Test
     void copiesEachRecordOnceAndTranslatesToTheFirstUnreadOne() {
         Seeds.runAll(seed -> {
             if (seed % SEED_DIVISOR == 0) {
-                try (HistoryFixture fixture = new HistoryFixture(seed, "delete")) {
+                try (HistoryFixture fixture = new HistoryFixture(seed)) {
                     runHistory(fixture, new SplittableRandom(seed));
                 }
             }
@@ -42,9 +43,14 @@ class HistorySimulationTest {
                 fixture.startSink();
             }
             applyFault(fixture, random, backups);
+            if (random.nextInt(4) == 0) {
+                fixture.appendRecords(1);
+                fixture.crashSinkAfter(random.nextInt(400));
+            }
             fixture.appendIdentifiedRecords(1 + random.nextInt(3));
-            commits.add(new Commit(fixture.commitAtOriginEnd(), listSerialNumbers(fixture.origin)));
+            commits.add(new Commit(fixture.commitAtOriginEnd(), listSerialNumbers(fixture.origin), false));
             fixture.appendIdentifiedRecords(random.nextInt(3));
+            commits.add(commitInCopy(fixture, random));
             commits.forEach(commit -> assertNoSkip(fixture, commit));
         }
         fixture.startSink();
@@ -55,7 +61,7 @@ class HistorySimulationTest {
         for (Commit commit : commits) {
             assertNoSkip(fixture, commit);
             LocalPosition translation = fixture.translateInCopy(commit.position(), 0);
-            if (translation.kind() != LocalPosition.Kind.UNVALIDATED) {
+            if (translation.kind() != LocalPosition.Kind.UNVALIDATED && !commit.inCopy()) {
                 assertThat(listRecordsBefore(fixture.copy, translation.offset()))
                         .as("records before %s for %s", translation, commit)
                         .isEqualTo(listSerialNumbers(fixture.copy).stream()
@@ -63,9 +69,17 @@ class HistorySimulationTest {
                                 .toList());
             }
         }
-        assertThat(fixture.translateInCopy(commits.get(commits.size() - 1).position(), 0)
+        assertThat(fixture.translateInCopy(commits.get(commits.size() - 2).position(), 0)
                         .kind())
                 .isNotEqualTo(LocalPosition.Kind.UNVALIDATED);
+    }
+
+    private static Commit commitInCopy(HistoryFixture fixture, SplittableRandom random) {
+        List<LogRecord> records = fixture.copy.getRecordHistory();
+        long offset = records.get(random.nextInt(records.size())).offset() + 1;
+        HistoryPosition position = fixture.convertOffset(fixture.getCopyTranslator(), HistoryFixture.COPY, offset);
+        assertThat(position.historyId()).as("history ID of %s", position).isNotEqualTo(HistoryEntry.NO_ID);
+        return new Commit(position, listRecordsBefore(fixture.copy, offset), true);
     }
 
     private static void applyFault(

@@ -70,7 +70,7 @@ class RecordQueueTest {
         queue.onBlock(createBlock(10, 11));
 
         for (long copyOffset = 100; queue.advanceToRecords(recorder, gap -> true); ) {
-            int recordCount = queue.selectRecords(1_000, false).getRecordCount();
+            int recordCount = queue.selectRecords(1_000, false, null).getRecordCount();
             queue.acknowledgeRecords(recordCount, copyOffset, recorder, new FlowCounters());
             copyOffset += recordCount;
         }
@@ -135,7 +135,8 @@ class RecordQueueTest {
                     0));
         }
 
-        assertThat(queue.selectRecords(1_000_000, compacted).getRecordCount()).isEqualTo(expectedCount);
+        assertThat(queue.selectRecords(1_000_000, compacted, null).getRecordCount())
+                .isEqualTo(expectedCount);
     }
 
     @Test
@@ -149,7 +150,7 @@ class RecordQueueTest {
                     0));
         }
 
-        ByteBuffer batch = queue.selectRecords(1_000_000, false)
+        ByteBuffer batch = queue.selectRecords(1_000_000, false, null)
                 .createBatch(new ProducerIdentity("", 1, (short) 0), 0)
                 .encodeBytes();
 

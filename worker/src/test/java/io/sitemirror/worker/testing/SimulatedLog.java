@@ -1,6 +1,7 @@
 package io.sitemirror.worker.testing;
 
 import io.sitemirror.worker.feed.TestRecords;
+import io.sitemirror.worker.kafka.LeaderEpochs;
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
@@ -63,6 +64,7 @@ public final class SimulatedLog {
     private Health health = Health.WRITABLE;
     private @Nullable KafkaException appendError;
     private int maxMessageBytes = Integer.MAX_VALUE;
+    private LeaderEpochs.ElectionPolicy electionPolicy = LeaderEpochs.ElectionPolicy.SINGLE_REPLICA;
     private long startOffset;
     private long endOffset;
     private int truncationEpoch;
@@ -87,6 +89,15 @@ public final class SimulatedLog {
 
     public int getLeaderEpoch() {
         return epochStarts.lastKey();
+    }
+
+    public LeaderEpochs.ElectionPolicy getElectionPolicy() {
+        return electionPolicy;
+    }
+
+    /** Only changes what clients read. With {@code CLEAN_ONLY}, a test truncates only while the log has no leader. */
+    public void setElectionPolicy(LeaderEpochs.ElectionPolicy policy) {
+        electionPolicy = policy;
     }
 
     public Health getHealth() {

@@ -2,6 +2,7 @@ package io.sitemirror.worker.kafka.produce;
 
 import static java.util.Objects.requireNonNull;
 
+import io.sitemirror.worker.kafka.ConfigCache;
 import io.sitemirror.worker.kafka.ConnectionRange;
 import io.sitemirror.worker.kafka.KafkaEventLoop;
 import io.sitemirror.worker.kafka.TopicMetadata;

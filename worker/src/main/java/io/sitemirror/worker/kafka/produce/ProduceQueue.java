@@ -1,6 +1,5 @@
 package io.sitemirror.worker.kafka.produce;
 
-import java.time.Duration;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.sitemirror.worker.kafka.BrokerClient;
@@ -9,6 +8,7 @@ import io.sitemirror.worker.kafka.KafkaEventLoop;
 import io.sitemirror.worker.runtime.DaemonThreads;
 import io.sitemirror.worker.runtime.PartitionFaultException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -293,8 +293,15 @@ final class ProduceQueue {
             // The broker's timeout is the shorter one, so that it reports the partitions that did replicate.
             data.setAcks((short) -1).setTimeoutMs(brokers.getRequestTimeoutMs() / 2);
             // A throttled connection must not send the batches after their evidence has expired.
-            Duration queueTimeout = EpochConfirmation.TIMEOUT.minusNanos(eventLoop.getNanoTime() - confirmation.getStartNanos());
-            brokers.sendWithin(queueTimeout, brokerId, connectionIndex, ProduceRequest.builder(data), this::onResponse, this::onFailure);
+            Duration queueTimeout =
+                    EpochConfirmation.TIMEOUT.minusNanos(eventLoop.getNanoTime() - confirmation.getStartNanos());
+            brokers.sendWithin(
+                    queueTimeout,
+                    brokerId,
+                    connectionIndex,
+                    ProduceRequest.builder(data),
+                    this::onResponse,
+                    this::onFailure);
         }
 
         private void onResponse(ProduceResponse response) {

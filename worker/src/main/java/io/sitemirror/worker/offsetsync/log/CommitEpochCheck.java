@@ -1,5 +1,6 @@
 package io.sitemirror.worker.offsetsync.log;
 
+import io.sitemirror.worker.kafka.LeaderEpochs;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
 import java.time.Duration;
 import java.util.HashMap;
@@ -10,13 +11,14 @@ import java.util.TreeMap;
 /**
  * Judges a commit whose offset is beyond the end of its leader epoch. Either the consumer read a tail that the log has
  * lost, or its client keeps committing the first epoch that it saw. Kafka stores no trace of a truncation, so the
- * epoch counts as stale only if this worker saw it end without one, or if the consumer has had time to notice one.
+ * epoch counts as stale only if it ended with a clean election, or if the consumer has had time to notice a truncation.
  */
 public final class CommitEpochCheck {
     /** The default {@code max.poll.interval.ms}, within which a consumer notices a truncation. */
     private static final long TRUNCATION_NOTICE_MS = Duration.ofMinutes(5).toMillis();
 
     private static final Duration LOOKUP_EXPIRY = Duration.ofSeconds(10);
+    private static final Duration POLICY_POLL_INTERVAL = Duration.ofMillis(50);
 
     /** What a commit's leader epoch means. */
     public enum Verdict {
@@ -42,6 +44,7 @@ public final class CommitEpochCheck {
     private final Runnable onLookupComplete;
     private long maxCommittedOffset;
     private long unconfirmedOffset;
+    private boolean policyPollScheduled;
 
     public CommitEpochCheck(PartitionReader reader, LocalLog log, EpochMonitor monitor, Runnable onLookupComplete) {
         this.reader = reader;
@@ -63,6 +66,7 @@ public final class CommitEpochCheck {
 
     public void discardLookups() {
         timestampEnds.clear();
+        policyPollScheduled = false;
     }
 
     /** {@code knownStale} is whether the group's previous commit had the same epoch, and the verdict {@code STALE}. */
@@ -87,17 +91,68 @@ public final class CommitEpochCheck {
         if (knownStale || (earlier != null && offset >= earlier.offset() && timestampMs >= earlier.timestampMs())) {
             return Verdict.STALE;
         }
-        Verdict verdict = Verdict.LOST_TAIL;
-        if (timestampMs - TRUNCATION_NOTICE_MS >= observation.endedByMs()) {
-            verdict = judgeByLogEnd(offset, Long.MAX_VALUE);
-        } else if (observation.sampledUntilEnd() && reachedOffset <= epochEnd.offset()) {
-            // Producers choose record timestamps, so they count only as evidence of a lost tail.
-            verdict = judgeByLogEnd(offset, findTimestampEnd(timestampMs));
+        Verdict verdict = timestampMs - TRUNCATION_NOTICE_MS >= observation.endedByMs()
+                ? Verdict.STALE
+                : judgeElection(
+                        leaderEpoch,
+                        epochEnd.offset(),
+                        observation.sampledUntilEnd() && reachedOffset <= epochEnd.offset());
+        if (verdict == Verdict.STALE) {
+            // Producers choose record timestamps, so they can only contradict samples.
+            boolean sampled = timestampMs - TRUNCATION_NOTICE_MS < observation.endedByMs()
+                    && log.findElectionPolicy() == LeaderEpochs.ElectionPolicy.SINGLE_REPLICA;
+            verdict = judgeByLogEnd(offset, sampled ? findTimestampEnd(timestampMs) : Long.MAX_VALUE);
         }
         if (verdict == Verdict.STALE) {
             putBounded(staleCommits, leaderEpoch, new StaleCommit(offset, timestampMs));
         }
         return verdict;
+    }
+
+    /**
+     * Returns {@code STALE} if {@code leaderEpoch} has lost no record at {@code endOffset}. With one replica, that cannot be
+     * proven, and {@code samplesAgree} decides.
+     */
+    private Verdict judgeElection(int leaderEpoch, long endOffset, boolean samplesAgree) {
+        LeaderEpochs.ElectionPolicy policy = log.findElectionPolicy();
+        if (policy == null) {
+            schedulePolicyPoll();
+            return Verdict.PENDING;
+        }
+        return switch (policy) {
+            case CLEAN_ONLY -> judgeSuccessor(leaderEpoch + 1, endOffset);
+            case SINGLE_REPLICA -> samplesAgree ? Verdict.STALE : Verdict.LOST_TAIL;
+            case MAY_BE_UNCLEAN -> Verdict.LOST_TAIL;
+        };
+    }
+
+    /**
+     * Without unclean elections, a log loses committed records only while it has no leader, and that period has an epoch of
+     * its own. The election was therefore clean if {@code nextEpoch} had a leader whose log the current one continues.
+     */
+    private Verdict judgeSuccessor(int nextEpoch, long startOffset) {
+        if (nextEpoch == log.getLeaderEpoch()) {
+            return Verdict.STALE;
+        }
+        LogPosition end = log.findEpochEnd(nextEpoch);
+        if (end == null) {
+            return Verdict.PENDING;
+        }
+        boolean hasRecords = end.leaderEpoch() == nextEpoch && end.offset() > startOffset;
+        // The log forgets an epoch without records.
+        boolean sampledAtStart = startOffset > 0
+                && monitor.getObservation(reader.getPartition(), nextEpoch).reachedOffset() == startOffset;
+        return hasRecords || sampledAtStart ? Verdict.STALE : Verdict.LOST_TAIL;
+    }
+
+    private void schedulePolicyPoll() {
+        if (!policyPollScheduled) {
+            policyPollScheduled = true;
+            reader.schedule(POLICY_POLL_INTERVAL, () -> {
+                policyPollScheduled = false;
+                onLookupComplete.run();
+            });
+        }
     }
 
     private Verdict judgeByLogEnd(long offset, long endOffsetAtCommit) {

@@ -80,6 +80,11 @@ public final class LocalLog {
         return leaderEpoch;
     }
 
+    /** See {@link LeaderEpochs#findElectionPolicy}. */
+    LeaderEpochs.@Nullable ElectionPolicy findElectionPolicy() {
+        return leaderEpochs.findElectionPolicy(reader.getPartition());
+    }
+
     public long getStartOffset() {
         return startOffset;
     }

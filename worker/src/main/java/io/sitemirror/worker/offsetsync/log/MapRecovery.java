@@ -4,6 +4,7 @@ import io.sitemirror.client.OriginHeader;
 import io.sitemirror.worker.kafka.fetch.ProducerState;
 import io.sitemirror.worker.offsetsync.DeletedEpochEnd;
 import io.sitemirror.worker.offsetsync.SyncRecorder.DeletedRecord;
+import io.sitemirror.worker.offsetsync.map.GapHeader;
 import io.sitemirror.worker.offsetsync.map.OffsetMap;
 import io.sitemirror.worker.offsetsync.map.OffsetMapBuilder;
 import io.sitemirror.worker.offsetsync.map.OffsetRange;
@@ -40,6 +41,7 @@ public final class MapRecovery implements Cancellable {
     private @Nullable DeletedRecord deletedRecord;
     private @Nullable Map<Long, ProducerState> producerStates;
     private @Nullable DeletedEpochEnd deletedEpochEnd;
+    private long firstMarkedOffset = Long.MAX_VALUE;
     private boolean endsWithMarker;
     private boolean skipsLongInterval;
     private boolean cancelled;
@@ -70,6 +72,11 @@ public final class MapRecovery implements Cancellable {
     /** Returns null unless the recovered map ends in a deleted leader epoch. Requires producer states. */
     public @Nullable DeletedEpochEnd getDeletedEpochEnd() {
         return deletedEpochEnd;
+    }
+
+    /** Returns the copy offset of the first gap that a replayed {@link GapHeader} had, or the maximum. */
+    public long getFirstMarkedOffset() {
+        return firstMarkedOffset;
     }
 
     public void ignoreHeadersFrom(long offset) {
@@ -194,6 +201,9 @@ public final class MapRecovery implements Cancellable {
         private final OffsetMap validMap;
         private final OffsetMapBuilder builder;
         private final long endOffset;
+        /** The gaps of the record that is being replayed. */
+        private @Nullable GapHeader recordGaps;
+
         private boolean tailFound;
         private long repeatedOffset = -1;
 
@@ -248,6 +258,7 @@ public final class MapRecovery implements Cancellable {
         }
 
         private void replayRecord(long copyOffset, OriginHeader header) {
+            GapHeader gaps = recordGaps;
             if (unknownOffset < copyOffset || followsDeletedOffsets) {
                 builder.skipTo(copyOffset);
             }
@@ -256,6 +267,10 @@ public final class MapRecovery implements Cancellable {
             followsDeletedOffsets = false;
             unknownOffset = Long.MAX_VALUE;
             builder.restoreGaps(storedMap, copyOffset, header);
+            if (gaps != null) {
+                builder.restoreSegments(gaps, copyOffset);
+                builder.restoreLosses(gaps.losses(), copyOffset, header);
+            }
             builder.replayRecord(copyOffset, header);
             if (storedMap.segments().isEmpty()) {
                 builder.markIncomplete(copyOffset);
@@ -272,6 +287,9 @@ public final class MapRecovery implements Cancellable {
                     (copyOffset, header) -> {
                         tailFound = true;
                         unknownOffset = Long.MAX_VALUE;
+                        if (recordGaps != null) {
+                            builder.restoreLosses(recordGaps.losses(), copyOffset, header);
+                        }
                         builder.skipToRecord(copyOffset, header);
                         return false;
                     },
@@ -294,7 +312,15 @@ public final class MapRecovery implements Cancellable {
             reader.scanHeaders(startOffset, endOffset, leaderEpoch, filter, new PartitionReader.HeaderListener() {
                 @Override
                 public boolean onHeader(long copyOffset, OriginHeader header) {
-                    return copyOffset >= copiedEndOffset || headerHandler.test(copyOffset, header);
+                    boolean continues = copyOffset >= copiedEndOffset || headerHandler.test(copyOffset, header);
+                    recordGaps = null;
+                    return continues;
+                }
+
+                @Override
+                public void onGaps(GapHeader gaps) {
+                    recordGaps = gaps;
+                    firstMarkedOffset = Math.min(firstMarkedOffset, gaps.getFirstCopyOffset());
                 }
 
                 @Override

@@ -8,7 +8,9 @@ import io.sitemirror.worker.kafka.fetch.LogListener;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
+import io.sitemirror.worker.kafka.fetch.ProducerState;
 import io.sitemirror.worker.kafka.fetch.RecordIterator;
+import io.sitemirror.worker.offsetsync.map.GapHeader;
 import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.runtime.FaultBoundary;
 import io.sitemirror.worker.runtime.PartitionFaultException;
@@ -17,6 +19,7 @@ import io.sitemirror.worker.status.ProblemRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -35,6 +38,9 @@ public final class PartitionReader {
     public interface HeaderListener {
         /** Receives the next copied record, and returns whether the scan should continue. */
         boolean onHeader(long copyOffset, OriginHeader header);
+
+        /** Precedes {@link #onHeader} for a record that has {@code gaps}. */
+        default void onGaps(GapHeader gaps) {}
 
         /** Receives the next marker, or batch of another application. */
         default void onUncopiedBatch(LogBatch batch) {}
@@ -91,7 +97,12 @@ public final class PartitionReader {
         }));
     }
 
-    void lookUpLogStart(Consumer<Long> onResult) {
+    /** See {@link LogReader#findProducerStates}. */
+    public void lookUpProducerStates(Consumer<Map<Long, ProducerState>> onResult) {
+        startLookup(onResult, callback -> reader.findProducerStatesByTopicId(partition, callback, this::reportProblem));
+    }
+
+    public void lookUpLogStart(Consumer<Long> onResult) {
         lookUpOffset(LogReader.EARLIEST_TIMESTAMP, onResult);
     }
 
@@ -287,6 +298,10 @@ public final class PartitionReader {
                         record != null && record.offset() < endOffset;
                         record = records.readNext()) {
                     OriginHeader header = OriginHeader.find(record.headers()).orElse(null);
+                    GapHeader gaps = header == null ? null : GapHeader.find(record.headers());
+                    if (gaps != null) {
+                        listener.onGaps(gaps);
+                    }
                     if (header != null && !listener.onHeader(record.offset(), header)) {
                         endOffset = record.offset() + 1;
                     }

@@ -152,7 +152,28 @@ public final class OffsetMapBuilder {
                 setHistoryId(segment.historyId());
             }
         }
-        for (RetentionLoss loss : storedMap.losses()) {
+        restoreLosses(storedMap.losses(), copyOffset, header);
+    }
+
+    /** Adds the segments that start directly before the next replayed record according to its own {@code gaps}. */
+    public void restoreSegments(GapHeader gaps, long copyOffset) {
+        long recordsEndOffset = ranges.getEmptyFromOffset();
+        for (Segment segment : gaps.segments()) {
+            if (!segments.isEmpty()
+                    && recordsEndOffset <= segment.copyOffset()
+                    && segment.copyOffset() <= copyOffset
+                    && segments.stream()
+                            .noneMatch(known -> known.copyOffset() >= recordsEndOffset
+                                    && known.start().equals(segment.start()))) {
+                startSegment(segment.start());
+                setHistoryId(segment.historyId());
+            }
+        }
+    }
+
+    /** Adds the {@code candidates} that lie between the mapped offsets and the next replayed record. */
+    public void restoreLosses(List<RetentionLoss> candidates, long copyOffset, OriginHeader header) {
+        for (RetentionLoss loss : candidates) {
             OriginPosition end = loss.gap().end();
             if (copyEndOffset <= loss.copyOffset()
                     && loss.copyOffset() <= copyOffset

@@ -62,11 +62,7 @@ public final class OffsetSyncs implements AutoCloseable {
         topic = new BrokerSyncTopic(eventLoop, logClients.producer(), internalTopics);
         store = new SyncStore(eventLoop, logClients.reader(), topic, catalog, problems);
         histories = new HistoryAssigner(
-                eventLoop,
-                logClients.reader(),
-                new MetadataLeaderEpochs(eventLoop.getBrokerClient().getMetadata()),
-                store.getHistories(),
-                catalog);
+                eventLoop, logClients.reader(), new MetadataLeaderEpochs(eventLoop), store.getHistories(), catalog);
         histories.start();
         eventLoop.execute(() -> eventLoop.getBrokerClient().getOutageDetector().setListener(histories::onOutageEnded));
     }
@@ -105,8 +101,7 @@ public final class OffsetSyncs implements AutoCloseable {
 
     /** Returns a translator for the thread of {@code callerLoop}, to which {@code reader} belongs. */
     public OffsetTranslator createTranslator(KafkaEventLoop callerLoop, LogReader reader) {
-        MetadataLeaderEpochs leaderEpochs =
-                new MetadataLeaderEpochs(callerLoop.getBrokerClient().getMetadata());
+        MetadataLeaderEpochs leaderEpochs = new MetadataLeaderEpochs(callerLoop);
         EpochMonitor epochMonitor = new EpochMonitor(callerLoop, reader, leaderEpochs);
         epochMonitor.start(catalog);
         SiteTranslator translator = new SiteTranslator(

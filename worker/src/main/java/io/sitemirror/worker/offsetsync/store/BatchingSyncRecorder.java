@@ -17,6 +17,7 @@ import io.sitemirror.worker.offsetsync.log.MapRecovery;
 import io.sitemirror.worker.offsetsync.log.PartitionReader;
 import io.sitemirror.worker.offsetsync.log.TrailingMarkerCheck;
 import io.sitemirror.worker.offsetsync.map.CopyId;
+import io.sitemirror.worker.offsetsync.map.GapHeader;
 import io.sitemirror.worker.offsetsync.map.LastRecord;
 import io.sitemirror.worker.offsetsync.map.OffsetMap;
 import io.sitemirror.worker.offsetsync.map.OffsetMapBuilder;
@@ -99,6 +100,19 @@ public final class BatchingSyncRecorder implements SyncRecorder {
         } else {
             store.runWhenLoaded(shard, scheduler, answer, answer);
         }
+    }
+
+    @Override
+    public Cancellable storeTruncation(
+            TopicIdPartition partition, int leaderEpoch, Consumer<@Nullable DeletedEpochEnd> onResult) {
+        TruncationCheck check = new TruncationCheck(
+                new PartitionReader(scheduler, reader, partition, problems), store, leaderEpoch, onResult);
+        if (leaderEpoch == 0 || store.isLoaded(store.getShard(partition.topicPartition()))) {
+            check.start(getLatestMap(CopyId.of(partition)));
+        } else {
+            findStoredTail(partition, tail -> check.start(getLatestMap(CopyId.of(partition))));
+        }
+        return check;
     }
 
     @Override
@@ -238,8 +252,10 @@ public final class BatchingSyncRecorder implements SyncRecorder {
                 RemoteTopic topic = store.getCatalog().remoteTopics().get(partition.topic());
                 if (!map.segments().isEmpty() || (topic != null && startsAtEarliest.test(topic))) {
                     TrailingMarkerCheck.start(logOnlyReader, map.getRecordsEndOffset(), fence, () -> {
-                        opened = new OpenPartition(this, builder);
-                        onOpen.accept(opened);
+                        OpenPartition recorder = new OpenPartition(this, builder);
+                        opened = recorder;
+                        recorder.continueGapHeaders(requireNonNull(lastRecovery).getFirstMarkedOffset());
+                        onOpen.accept(recorder);
                     });
                 }
             });
@@ -286,7 +302,8 @@ public final class BatchingSyncRecorder implements SyncRecorder {
         /** The snapshot with the last gap, until it is stored. */
         private @Nullable OffsetMap gapSnapshot;
 
-        private long gapNanos;
+        private long gapDeadlineNanos;
+        private long firstGapOffset;
 
         OpenPartition(Takeover takeover, OffsetMapBuilder builder) {
             this.takeover = takeover;
@@ -412,7 +429,7 @@ public final class BatchingSyncRecorder implements SyncRecorder {
                 builder.startSegment(position);
                 OffsetMap map = writeSnapshot();
                 if (end != null && end.topicId().equals(position.topicId())) {
-                    awaitGap(map);
+                    awaitGap(map, builder.getCopyEndOffset());
                 }
             }
         }
@@ -453,22 +470,47 @@ public final class BatchingSyncRecorder implements SyncRecorder {
         @Override
         public void recordLoss(OriginPosition nextPosition) {
             if (builder.advanceOriginEnd(nextPosition, true)) {
-                awaitGap(writeSnapshot());
+                OffsetMap map = writeSnapshot();
+                awaitGap(
+                        map,
+                        map.losses().isEmpty()
+                                ? 0
+                                : map.losses().get(map.losses().size() - 1).copyOffset());
             }
         }
 
         @Override
         public boolean isGapUnstored() {
-            if (gapSnapshot != null
-                    && (store.isGapStored(copy, gapSnapshot)
-                            || scheduler.getNanoTime() - gapNanos > GAP_STORE_TIMEOUT.toNanos())) {
+            if (gapSnapshot != null && store.isGapStored(copy, gapSnapshot)) {
                 gapSnapshot = null;
             }
-            return gapSnapshot != null;
+            return gapSnapshot != null && scheduler.getNanoTime() - gapDeadlineNanos < 0;
         }
 
-        private void awaitGap(OffsetMap snapshot) {
-            gapNanos = gapSnapshot == null ? scheduler.getNanoTime() : gapNanos;
+        @Override
+        public byte @Nullable [] findUnstoredGaps() {
+            if (gapSnapshot != null && store.isGapReadable(copy, gapSnapshot)) {
+                gapSnapshot = null;
+            }
+            return gapSnapshot == null
+                    ? null
+                    : GapHeader.of(gapSnapshot, firstGapOffset).encodeGaps();
+        }
+
+        /** A former owner has already waited for the gaps from {@code copyOffset} on, if there are any. */
+        private void continueGapHeaders(long copyOffset) {
+            if (copyOffset != Long.MAX_VALUE) {
+                awaitGap(writeSnapshot(), copyOffset);
+                gapDeadlineNanos = scheduler.getNanoTime();
+            }
+        }
+
+        private void awaitGap(OffsetMap snapshot, long copyOffset) {
+            if (gapSnapshot == null) {
+                gapDeadlineNanos = scheduler.getNanoTime() + GAP_STORE_TIMEOUT.toNanos();
+                firstGapOffset = copyOffset;
+            }
+            firstGapOffset = Math.min(firstGapOffset, copyOffset);
             gapSnapshot = snapshot;
         }
 

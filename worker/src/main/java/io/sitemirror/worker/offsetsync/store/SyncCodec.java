@@ -2,10 +2,8 @@ package io.sitemirror.worker.offsetsync.store;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.kafka.TopicIds;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
-import io.sitemirror.worker.offsetsync.OriginGap;
 import io.sitemirror.worker.offsetsync.map.CopyId;
 import io.sitemirror.worker.offsetsync.map.LastRecord;
 import io.sitemirror.worker.offsetsync.map.OffsetMap;
@@ -58,27 +56,12 @@ final class SyncCodec {
     static byte[] encodeSnapshot(OffsetMap map) {
         StoredSyncSnapshot.Builder snapshot = StoredSyncSnapshot.newBuilder().setFormatVersion(FORMAT_VERSION);
         encodeProgress(map.progress(), snapshot.getProgressBuilder());
-        map.segments().forEach(segment -> snapshot.addSegments(encodeSegment(segment)));
-        for (RetentionLoss loss : map.losses()) {
-            OriginPosition start = loss.gap().start();
-            snapshot.addLosses(encodeSegment(new Segment(
-                    loss.copyOffset(), loss.gap().end(), new LogPosition(start.leaderEpoch(), start.offset()))));
-        }
+        map.segments().forEach(segment -> snapshot.addSegments(segment.toProto()));
+        map.losses().forEach(loss -> snapshot.addLosses(loss.toSegment().toProto()));
         return snapshot.setCompleteFromOffset(map.completeFromOffset())
                 .addAllSinkProducerIds(map.sinkProducerIds())
                 .build()
                 .toByteArray();
-    }
-
-    private static StoredSyncSegment.Builder encodeSegment(Segment segment) {
-        return StoredSyncSegment.newBuilder()
-                .setCopyOffset(segment.copyOffset())
-                .setHistoryId(segment.historyId())
-                .setOriginTopicId(TopicIds.toProto(segment.start().topicId()))
-                .setStartLeaderEpoch(segment.start().leaderEpoch())
-                .setStartOffset(segment.start().offset())
-                .setPreviousEndLeaderEpoch(segment.previousEnd().leaderEpoch())
-                .setPreviousEndOffset(segment.previousEnd().offset());
     }
 
     static OffsetMap decodeSnapshot(ByteBuffer value) throws InvalidProtocolBufferException {
@@ -88,14 +71,7 @@ final class SyncCodec {
         checkBounds("segment count", snapshot.getSegmentsCount(), 0, OffsetMap.MAX_SEGMENT_COUNT);
         checkBounds("loss count", snapshot.getLossesCount(), 0, OffsetMap.MAX_LOSS_COUNT);
         List<RetentionLoss> losses = decodeSegments(snapshot.getLossesList(), progress).stream()
-                .map(loss -> new RetentionLoss(
-                        loss.copyOffset(),
-                        new OriginGap(
-                                new OriginPosition(
-                                        loss.start().topicId(),
-                                        loss.previousEnd().leaderEpoch(),
-                                        loss.previousEnd().offset()),
-                                loss.start())))
+                .map(RetentionLoss::fromSegment)
                 .toList();
         checkBounds("producer count", snapshot.getSinkProducerIdsCount(), 0, OffsetMap.MAX_PRODUCER_COUNT);
         return new OffsetMap(
@@ -114,14 +90,8 @@ final class SyncCodec {
         long copyOffset = 0;
         for (StoredSyncSegment segment : stored) {
             copyOffset = checkBounds("segment offset", segment.getCopyOffset(), copyOffset, progress.copyEndOffset());
-            segments.add(new Segment(
-                    copyOffset,
-                    new OriginPosition(
-                            TopicIds.fromProto(segment.getOriginTopicId()),
-                            segment.getStartLeaderEpoch(),
-                            checkBounds("start offset", segment.getStartOffset(), 0, MAX_OFFSET)),
-                    new LogPosition(segment.getPreviousEndLeaderEpoch(), segment.getPreviousEndOffset()),
-                    segment.getHistoryId()));
+            checkBounds("start offset", segment.getStartOffset(), 0, MAX_OFFSET);
+            segments.add(Segment.fromProto(segment));
         }
         return List.copyOf(segments);
     }

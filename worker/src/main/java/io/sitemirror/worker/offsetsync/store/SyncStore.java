@@ -62,6 +62,7 @@ public final class SyncStore {
     private final GapSnapshots gapSnapshots;
     private final HistoryStore histories;
     private final SyncTopic topic;
+    private final Set<Integer> loadedShards = ConcurrentHashMap.newKeySet();
     private final Map<TopicPartition, SyncWriter> writers = new HashMap<>();
 
     /** The partition of {@link SyncTopic#NAME} in which each copy's snapshot was read. */
@@ -128,10 +129,21 @@ public final class SyncStore {
                 SyncTopic.PARTITION_COUNT);
     }
 
+    /** Returns whether {@link #runWhenLoaded} has completed for {@code shard}. */
+    boolean isLoaded(int shard) {
+        return loadedShards.contains(shard);
+    }
+
     /** Like {@link #runWhenCaughtUp}, but does not wait for a partition that has been read to its end once. */
     public void runWhenLoaded(int shard, Executor executor, Runnable task, Runnable onStall) {
         scheduler.execute(() -> waitForReaders(
-                getReaders(shard).filter(reader -> !reader.isLoaded()).toList(), executor, task, onStall));
+                getReaders(shard).filter(reader -> !reader.isLoaded()).toList(),
+                executor,
+                () -> {
+                    loadedShards.add(shard);
+                    task.run();
+                },
+                onStall));
     }
 
     /**
@@ -148,6 +160,14 @@ public final class SyncStore {
     boolean isGapStored(CopyId copy, OffsetMap snapshot) {
         SyncVersion version = shardVersions.get(copy);
         return version != null && !snapshot.getVersion().isAfter(version) && gapSnapshots.hasGaps(copy, snapshot);
+    }
+
+    /** Returns whether the shard or {@link SyncTopic#GAPS} has the gaps of {@code snapshot}. */
+    boolean isGapReadable(CopyId copy, OffsetMap snapshot) {
+        SyncVersion version = shardVersions.get(copy);
+        return (version != null && !snapshot.getVersion().isAfter(version))
+                || gapSnapshots.hasGaps(copy, snapshot)
+                || getProvisionalGaps(copy).containsAll(snapshot.getGapsBefore(Long.MAX_VALUE));
     }
 
     TopicCatalog getCatalog() {

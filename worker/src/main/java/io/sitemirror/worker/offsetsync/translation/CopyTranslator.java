@@ -196,6 +196,14 @@ final class CopyTranslator extends PartitionTranslator implements TailProbe.List
     }
 
     @Override
+    boolean mayHaveTopic(Uuid topicId) {
+        CopySearch currentSearch = topicId.equals(originTopicId) || !log.isLoaded() ? null : getSearch();
+        return currentSearch == null
+                || currentSearch.map().segments().stream()
+                        .anyMatch(segment -> segment.start().topicId().equals(topicId));
+    }
+
+    @Override
     void prepareQuery() {
         if (storedMapExtended) {
             loadStoredMap();

@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
+import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
 /** Translates for a partition at its origin, where offsets are equal unless the log lost its tail or was recreated. */
@@ -65,6 +66,21 @@ final class OriginTranslator extends PartitionTranslator {
             reader.schedule(ASSIGNMENT_TIMEOUT, this::onLookupComplete);
         }
         return requiredEpoch >= 0 && assignmentDeadlineNanos - reader.getNanoTime() > 0 ? null : result;
+    }
+
+    /** An epoch gets its ID with its first record, whereas this worker's metadata can be 5 s old. */
+    @Override
+    int getAnnouncedEpoch() {
+        OriginHistory history = getLoadedHistory();
+        HistoryEntry head = history == null ? null : history.getHead();
+        return head != null && head.topicId().equals(getPartition().topicId())
+                ? head.leaderEpoch()
+                : OriginPosition.UNKNOWN_EPOCH;
+    }
+
+    @Override
+    boolean mayHaveTopic(Uuid topicId) {
+        return topicId.equals(getPartition().topicId());
     }
 
     @Override

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.apache.kafka.common.TopicIdPartition;
+import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
 /** Translates the positions of one local partition, and reports when a result may have changed. */
@@ -65,8 +66,16 @@ abstract sealed class PartitionTranslator implements LocalLog.Listener permits O
 
     abstract @Nullable HistoryPosition findHistoryPosition(OriginHistory history, long offset, OriginPosition position);
 
+    /** Returns false if the log has no record of the origin topic {@code topicId} and gets none, so that its IDs decide nothing. */
+    abstract boolean mayHaveTopic(Uuid topicId);
+
     /** Adds the gaps that depend on the group's position and on its {@code previous} checkpoints. */
     abstract ConvertedCommit addGroupGaps(ConvertedCommit commit, Supplier<List<ConvertedCommit>> previous);
+
+    /** Returns a leader epoch that another worker has seen in the local log, or -1. */
+    int getAnnouncedEpoch() {
+        return OriginPosition.UNKNOWN_EPOCH;
+    }
 
     /** Discards all that was derived from the log in an earlier leader epoch. */
     void discardDerivedState() {}
@@ -103,7 +112,7 @@ abstract sealed class PartitionTranslator implements LocalLog.Listener permits O
 
     private CommitEpochCheck.Verdict judgeCommit(long offset, int leaderEpoch, long timestampMs, boolean knownStale) {
         prepareQuery();
-        return log.isLoaded() && log.checkLeaderEpoch(leaderEpoch)
+        return log.isLoaded() && log.checkLeaderEpoch(Math.max(leaderEpoch, getAnnouncedEpoch()))
                 ? epochCheck.judgeCommit(offset, leaderEpoch, timestampMs, knownStale)
                 : CommitEpochCheck.Verdict.PENDING;
     }
@@ -188,10 +197,10 @@ abstract sealed class PartitionTranslator implements LocalLog.Listener permits O
     /** See {@link OffsetTranslator#translatePosition}. */
     final @Nullable LocalPosition translatePosition(
             HistoryPosition position, @Nullable List<OriginGap> gaps, long groupOffset, long readEndOffset) {
-        if (position.historyId() == HistoryEntry.NO_ID) {
+        prepareQuery();
+        if (position.historyId() == HistoryEntry.NO_ID || !mayHaveTopic(position.topicId())) {
             return toLocal(position.toOriginPosition(), gaps, groupOffset, readEndOffset);
         }
-        prepareQuery();
         OriginHistory history = findHistory();
         LocalPosition result = null;
         if (history != null && log.isLoaded()) {

@@ -4,21 +4,27 @@ import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.kafka.fetch.ProducerState;
+import io.sitemirror.worker.offsetsync.DeletedEpochEnd;
 import io.sitemirror.worker.offsetsync.PartitionRecorder;
 import io.sitemirror.worker.offsetsync.SyncRecorder.DeletedRecord;
 import io.sitemirror.worker.runtime.Cancellable;
 import java.time.Duration;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.OffsetOutOfRangeException;
 import org.jspecify.annotations.Nullable;
 
 /** Fences or claims one partition, and then opens its offset syncs, which give the resume position. */
 public final class PartitionTakeover implements Cancellable {
     private static final Duration ADOPTED_END_POLL_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration METADATA_POLL_INTERVAL = Duration.ofMillis(20);
 
     /** Receives the two steps' results. */
     public interface Listener {
+        /** Producer states showed that the copy had lost stored records before this takeover's first marker. */
+        void onTruncationStored(DeletedEpochEnd loss);
+
         void onFenced(FenceScan.Result fence);
 
         /** Passes the last of {@code records}, or null, to {@code onResult}. Returns null instead if the origin cannot be asked. */
@@ -60,7 +66,7 @@ public final class PartitionTakeover implements Cancellable {
         if (adoptedEndOffset > 0) {
             checkAdoptedEnd();
         } else {
-            startTakeover();
+            storeTruncation();
         }
     }
 
@@ -76,7 +82,9 @@ public final class PartitionTakeover implements Cancellable {
 
     /** Returns whether another takeover must replace this one. */
     public boolean isObsolete() {
-        if (scanned && !recovered && scope.appender().getLeaderEpoch() > fenceLeaderEpoch) {
+        if ((!started || (scanned && !recovered))
+                && fenceLeaderEpoch >= 0
+                && scope.appender().getLeaderEpoch() > fenceLeaderEpoch) {
             // The new leader may lack the marker that the recovery reads up to.
             return true;
         }
@@ -105,7 +113,7 @@ public final class PartitionTakeover implements Cancellable {
     private void checkAdoptedEnd() {
         operation = scope.findHighWatermark(endOffset -> {
             if (endOffset >= adoptedEndOffset) {
-                startTakeover();
+                storeTruncation();
             } else {
                 scope.onError()
                         .accept(new OffsetOutOfRangeException("The copy has lost its adopted offsets %d to %d."
@@ -113,6 +121,30 @@ public final class PartitionTakeover implements Cancellable {
                 operation = scope.boundary().schedule(ADOPTED_END_POLL_INTERVAL, this::checkAdoptedEnd);
             }
         });
+    }
+
+    private void storeTruncation() {
+        if (scope.appender().getLeaderEpoch() < 0) {
+            KafkaException error = scope.appender().findWriteError();
+            if (error != null) {
+                scope.onError().accept(error);
+            }
+            timer = scope.boundary().schedule(METADATA_POLL_INTERVAL, this::storeTruncation);
+            return;
+        }
+        fenceLeaderEpoch = scope.appender().getLeaderEpoch();
+        Cancellable check = scope.context()
+                .syncs
+                .storeTruncation(
+                        scope.appender().getPartition(),
+                        scope.appender().getLeaderEpoch(),
+                        loss -> scope.boundary().runTask(() -> {
+                            if (loss != null) {
+                                listener.onTruncationStored(loss);
+                            }
+                            startTakeover();
+                        }));
+        operation = started ? operation : check;
     }
 
     private void startTakeover() {

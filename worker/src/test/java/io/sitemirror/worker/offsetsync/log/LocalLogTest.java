@@ -3,6 +3,7 @@ package io.sitemirror.worker.offsetsync.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.worker.kafka.LeaderEpochs;
+import io.sitemirror.worker.kafka.LeaderEpochs.ElectionPolicy;
 import io.sitemirror.worker.status.ProblemRegistry;
 import io.sitemirror.worker.testing.ManualScheduler;
 import io.sitemirror.worker.testing.SimulatedCluster;
@@ -55,6 +56,11 @@ class LocalLogTest {
     }
 
     private static final class ConstantLeaderEpochs implements LeaderEpochs {
+        @Override
+        public ElectionPolicy findElectionPolicy(TopicIdPartition partition) {
+            return ElectionPolicy.SINGLE_REPLICA;
+        }
+
         @Override
         public int getLeaderEpoch(TopicIdPartition partition) {
             return 0;

@@ -1,10 +1,10 @@
-package io.sitemirror.worker.kafka.produce;
+package io.sitemirror.worker.kafka;
 
-import io.sitemirror.worker.kafka.KafkaEventLoop;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -14,8 +14,8 @@ import org.apache.kafka.common.requests.DescribeConfigsRequest;
 import org.apache.kafka.common.requests.DescribeConfigsResponse;
 import org.jspecify.annotations.Nullable;
 
-/** The numeric values of some config keys by resource. A lookup of a missing or old value starts a refresh. */
-final class ConfigCache {
+/** The numeric values of some config keys by resource; a boolean is 0 or 1. A lookup of a missing or old value starts a refresh. */
+public final class ConfigCache {
     private static final Duration MAX_AGE = Duration.ofSeconds(10);
 
     private final Map<String, Map<String, Long>> values = new HashMap<>();
@@ -25,7 +25,7 @@ final class ConfigCache {
     private final List<String> keys;
     private final Runnable onUpdate;
 
-    ConfigCache(KafkaEventLoop eventLoop, ConfigResource.Type type, List<String> keys, Runnable onUpdate) {
+    public ConfigCache(KafkaEventLoop eventLoop, ConfigResource.Type type, List<String> keys, Runnable onUpdate) {
         this.onUpdate = onUpdate;
         this.eventLoop = eventLoop;
         this.type = type;
@@ -33,8 +33,7 @@ final class ConfigCache {
     }
 
     /** Returns the last readable values of {@code resource}, or null until {@code brokerId} has answered. */
-    @Nullable
-    Map<String, Long> getValues(String resource, int brokerId) {
+    public @Nullable Map<String, Long> getValues(String resource, int brokerId) {
         if (recentlyRequestedResources.add(resource)) {
             requestValues(resource, brokerId);
         }
@@ -61,11 +60,18 @@ final class ConfigCache {
                                             .flatMap(result -> result.configs().stream())
                                             .filter(config -> keys.contains(config.name()) && config.value() != null)
                                             .collect(Collectors.toMap(
-                                                    config -> config.name(),
-                                                    config -> Long.parseLong(config.value()))));
+                                                    config -> config.name(), config -> parseValue(config.value()))));
                             onUpdate.run();
                             eventLoop.schedule(MAX_AGE, () -> recentlyRequestedResources.remove(resource));
                         },
                         failure -> recentlyRequestedResources.remove(resource));
+    }
+
+    private static long parseValue(String value) {
+        return switch (value.strip().toLowerCase(Locale.ROOT)) {
+            case "false" -> 0;
+            case "true" -> 1;
+            default -> Long.parseLong(value);
+        };
     }
 }
