@@ -402,3 +402,18 @@ f334350, c06e8c1, f148efa, fe26b2c
 The worker's imports follow the package table in docs/architecture.md, although `ArchitectureTest` checks only for cycles
 and non-public Kafka classes. It does not cover the testbed, whose `load` package uses such classes in three files.
 The largest packages are `offsetsync` with 38 files, and `checkpoint` and `topic` with 32 each.
+
+## The cheaper load and checker
+
+Reviewed by someone who did not write `3621a45f`, `e994ff24`, `6f5d816d` or `f843b06a`. No check became weaker. A later start of precise lag sampling and a late observation can only overstate
+the recovery time and the age. The study of these changes proposed to fail a run whose lateness exceeds 2 s; that is not built, and would only reject runs whose age is overstated.
+
+Defects were seeded into real workers, only for the topics that no stock client reads, and `bench steady --scale 0.03` ran once for each row:
+
+| Seeded defect | Reported |
+|---|---|
+| In each copy, one record has a changed timestamp, and one is replaced by its predecessor | 1,080 corrupted, 1,080 duplicated and 2,160 missing, at both isolation levels together |
+| A tenth of the groups is translated one too high, and a tenth stays at offset 0 | 6,490 skips, 8,453 positions past the end, and 83,715 too old |
+| None | Nothing |
+
+Reordered and aborted records, and an open transaction, are seeded only in `FetchCursorTest`.
