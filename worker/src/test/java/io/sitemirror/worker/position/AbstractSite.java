@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -164,18 +165,36 @@ abstract class AbstractSite {
         }
     }
 
-    /** Returns the summaries that the running shards give a command at this site. */
-    List<GroupSummary> queryShards(PositionsRequest request) {
+    /** Returns the summaries that the running shards give a command at {@code peerSite}, without any delay. */
+    List<GroupSummary> queryShards(String peerSite, PositionsRequest request) {
         PositionsResponse.Builder response = PositionsResponse.newBuilder();
-        ShardEngine.GroupQuery query =
-                new ShardEngine.GroupQuery(name, request, request.getGroup()::equals, catalog.get());
+        ShardEngine.GroupQuery query = new ShardEngine.GroupQuery(
+                peerSite,
+                request,
+                group -> !request.hasGroup() || request.getGroup().equals(group),
+                catalog.get());
         workers.stream()
                 .flatMap(worker -> worker.mirror.getRunningShards().stream())
                 .forEach(shard -> shard.engine.describeGroups(query, response));
         return response.getGroupsList();
     }
 
+    /** Returns the positions of {@code group} in {@code partition} that the running shards hold. */
+    List<HeldPosition> listHeldPositions(String group, TopicPartition partition) {
+        return workers.stream()
+                .flatMap(worker -> worker.mirror.getRunningShards().stream())
+                .flatMap(shard -> Stream.ofNullable(HeldPosition.find(shard.engine, group, partition)))
+                .toList();
+    }
+
+    /** Omits {@code position_rewound}, which follows every rewind. */
     List<String> getProblemKinds() {
+        return getAllProblemKinds().stream()
+                .filter(kind -> !kind.equals("position_rewound"))
+                .toList();
+    }
+
+    List<String> getAllProblemKinds() {
         return workers.stream()
                 .flatMap(worker -> worker.problems.getProblems().stream())
                 .map(Problem::kind)

@@ -2,12 +2,14 @@ package io.sitemirror.worker.position;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sitemirror.worker.position.LegacyBehavior.Deletion;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A commit that may or may not be a rewind, or its replay, is reported. One that certainly is, is not. */
 class AmbiguousRewindTest extends CommitScenario {
-    private static final String AMBIGUOUS = "position_rewind_ambiguous";
+    private final String ambiguousKind =
+            EngineChoice.select(Deletion.AMBIGUITY_REPORTS, "position_rewind_ambiguous", "position_rewound");
 
     @Test
     void lastCommitThatIsNotConvertedYetStillCausesTheReport() {
@@ -19,7 +21,7 @@ class AmbiguousRewindTest extends CommitScenario {
         commitAndWait(north, 300);
         mesh.restoreAll();
         mesh.advanceSeconds(10);
-        assertThat(east.getProblemKinds()).doesNotContain("position_rewind_ambiguous");
+        assertThat(east.getAllProblemKinds()).doesNotContain(ambiguousKind);
 
         east.commitPosition(GROUP, ORIGIN, 1_500);
         east.leaveGroup(GROUP);
@@ -28,7 +30,7 @@ class AmbiguousRewindTest extends CommitScenario {
         mesh.advanceSeconds(5);
 
         assertPositions(300, 300, 300);
-        assertThat(east.getProblemKinds()).contains("position_rewind_ambiguous");
+        assertThat(east.getAllProblemKinds()).contains(ambiguousKind);
     }
 
     @Test
@@ -36,22 +38,23 @@ class AmbiguousRewindTest extends CommitScenario {
         moveToEast();
 
         commitAndWait(north, 110);
-        assertProblems(AMBIGUOUS);
+        assertProblems(ambiguousKind);
         mesh.sites.forEach(this::restartWorkers);
         commitAndWait(harbor, 500);
-        assertProblems(AMBIGUOUS);
+        assertProblems(ambiguousKind);
         commitAndWait(north, 899);
-        assertProblems(AMBIGUOUS);
+        assertProblems(ambiguousKind);
 
         commitAndWait(north, 900);
         assertProblems();
     }
 
     @Test
+    @LegacyBehavior(Deletion.AMBIGUITY_REPORTS)
     void resetEndsTheReport() {
         moveToEast();
         commitAndWait(harbor, 110);
-        assertProblems(AMBIGUOUS);
+        assertProblems(ambiguousKind);
 
         commitWithoutLeaderEpoch(harbor, 500);
 
@@ -67,7 +70,7 @@ class AmbiguousRewindTest extends CommitScenario {
 
         compactAndRestoreWorkers(north);
 
-        assertProblems(AMBIGUOUS);
+        assertProblems(ambiguousKind);
     }
 
     /** The member commits its fetched offset without a leader epoch. Compaction removes that translation and the subscription. */
@@ -82,10 +85,11 @@ class AmbiguousRewindTest extends CommitScenario {
 
         compactAndRestoreWorkers(harbor);
 
-        assertProblems(AMBIGUOUS);
+        assertProblems(ambiguousKind);
     }
 
     @Test
+    @LegacyBehavior(Deletion.AMBIGUITY_REPORTS)
     void compactedResetBelowTheLastLocalCommitIsNotReported() {
         moveToEast();
         north.killWorkers();
@@ -107,10 +111,11 @@ class AmbiguousRewindTest extends CommitScenario {
         east.commitPosition("other", ORIGIN, 10);
         mesh.advanceSeconds(3);
 
-        assertProblems(AMBIGUOUS);
+        assertProblems(ambiguousKind);
     }
 
     @Test
+    @LegacyBehavior(Deletion.AMBIGUITY_REPORTS)
     void seeksAndResetsAreNotReported() {
         moveToEast();
 
@@ -123,12 +128,13 @@ class AmbiguousRewindTest extends CommitScenario {
     }
 
     @Test
+    @LegacyBehavior(Deletion.AMBIGUITY_REPORTS)
     void commitThatMayHaveOverwrittenARewindIsReported() {
         rewindAtEast();
 
         commitAndWait(north, 110);
 
-        assertThat(north.getProblemKinds()).containsExactly("position_replay_unconfirmed");
+        assertThat(north.getAllProblemKinds()).containsExactly("position_replay_unconfirmed");
     }
 
     @Test
@@ -148,9 +154,9 @@ class AmbiguousRewindTest extends CommitScenario {
         commitAndWait(north, 110);
 
         commitAndWait(east, 500);
-        assertProblems(AMBIGUOUS);
+        assertProblems(ambiguousKind);
         mesh.sites.forEach(this::restartWorkers);
-        assertProblems(AMBIGUOUS);
+        assertProblems(ambiguousKind);
 
         commitAndWait(east, 900);
         assertProblems();
@@ -168,6 +174,6 @@ class AmbiguousRewindTest extends CommitScenario {
 
     private void assertProblems(String... kinds) {
         mesh.sites.forEach(
-                site -> assertThat(site.getProblemKinds()).as(site.name).containsExactly(kinds));
+                site -> assertThat(site.getAllProblemKinds()).as(site.name).containsExactly(kinds));
     }
 }

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.testing.KnownBug;
-import io.sitemirror.worker.position.model.Checkpoint;
+import io.sitemirror.worker.offsetsync.ConvertedCommit;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -33,12 +33,9 @@ class CatalogPublicationTest {
         north.reconcileTopics();
         mesh.advanceSeconds(10);
 
-        assertThat(harbor.workers.stream()
-                        .flatMap(worker -> worker.mirror.getRunningShards().stream())
-                        .flatMap(shard -> ((LegacyEngine) shard.engine)
-                                .state.getPositions(harbor.findLog(PARTITION).partition).stream())
-                        .flatMap(position -> position.getCheckpoints().stream())
-                        .map(Checkpoint::position))
+        assertThat(harbor.listHeldPositions(GROUP, harbor.findLog(PARTITION).partition))
+                .flatMap(held -> held.checkpointsBySite().values())
+                .map(ConvertedCommit::position)
                 .containsExactly(new OriginPosition(origin.log.getTopicId(), 0, 30));
     }
 

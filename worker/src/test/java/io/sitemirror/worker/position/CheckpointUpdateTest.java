@@ -3,8 +3,8 @@ package io.sitemirror.worker.position;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.offsetsync.ConvertedCommit;
 import io.sitemirror.worker.offsetsync.OriginGap;
-import io.sitemirror.worker.position.model.Checkpoint;
 import io.sitemirror.worker.position.session.ShardId;
 import io.sitemirror.worker.testing.TestConfigs;
 import java.util.List;
@@ -53,8 +53,7 @@ class CheckpointUpdateTest extends CommitScenario {
         east.copyGaps = List.of(new OriginGap(new OriginPosition(position.topicId(), 0, 1_000), divergence));
         restartWorkers(east);
 
-        assertThat(findCheckpointOfEast().version().details().gaps())
-                .containsExactly(new OriginGap(position, divergence));
+        assertThat(findCheckpointOfEast().gaps()).containsExactly(new OriginGap(position, divergence));
     }
 
     @Test
@@ -67,7 +66,7 @@ class CheckpointUpdateTest extends CommitScenario {
 
         restartWorkers(east);
 
-        assertThat(findCheckpointOfEast().version().details().gaps()).containsExactly(passed);
+        assertThat(findCheckpointOfEast().gaps()).containsExactly(passed);
     }
 
     @Test
@@ -127,12 +126,11 @@ class CheckpointUpdateTest extends CommitScenario {
         assertThat(north.fetchPosition("other", ORIGIN)).isEqualTo(20);
     }
 
-    private Checkpoint findCheckpointOfEast() {
-        return getRunningShards(north).stream()
-                .flatMap(shard -> ((LegacyEngine) shard.engine).state.getPositions(north.getPartition(ORIGIN)).stream())
-                .findFirst()
-                .orElseThrow()
-                .findCheckpoint("east");
+    private ConvertedCommit findCheckpointOfEast() {
+        return north.listHeldPositions(GROUP, north.getPartition(ORIGIN))
+                .get(0)
+                .checkpointsBySite()
+                .get("east");
     }
 
     private void removeHarborAfterItsCommit() {

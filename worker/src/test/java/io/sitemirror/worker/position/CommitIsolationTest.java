@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.ClampedPosition;
 import io.sitemirror.worker.kafka.group.GroupRecord;
+import io.sitemirror.worker.position.LegacyBehavior.Deletion;
 import io.sitemirror.worker.position.session.ShardId;
 import io.sitemirror.worker.testing.SimulatedBrokers;
 import io.sitemirror.worker.testing.SimulatedLog;
@@ -42,7 +43,7 @@ class CommitIsolationTest extends CommitScenario {
         stateLog.setHealth(SimulatedLog.Health.BELOW_MIN_ISR);
         commitAndWait(north, 20);
         mesh.advanceSeconds(4);
-        assertPositions(20, 20, 20);
+        assertPositions(20, EngineChoice.select(Deletion.UNSTORED_REWIND, 20, 100), 20);
         assertThat(east.getStatus("north")).anyMatch(status -> status.ageMs() > 4_000);
 
         stateLog.setHealth(SimulatedLog.Health.WRITABLE);

@@ -92,7 +92,7 @@ class ConcurrentRewindTest extends CommitScenario {
         east.leaveGroup(GROUP);
         mesh.advanceSeconds(10);
 
-        KnownBug.expectFailure(
+        EngineChoice.expectLegacyFailure(
                 "join-after-expiry-repeats-run", "[200L, 200L, 200L]", () -> assertPositions(900, 900, 900));
     }
 

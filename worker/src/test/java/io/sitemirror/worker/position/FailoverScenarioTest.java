@@ -7,6 +7,7 @@ import io.sitemirror.worker.position.query.FailoverReport;
 import io.sitemirror.worker.position.query.FailoverReport.State;
 import io.sitemirror.worker.position.query.FailoverRun;
 import io.sitemirror.worker.proto.GroupSummary;
+import io.sitemirror.worker.proto.PositionsRequest;
 import io.sitemirror.worker.proto.PositionsResponse;
 import io.sitemirror.worker.topic.TopicCatalog;
 import java.time.Duration;
@@ -354,21 +355,7 @@ class FailoverScenarioTest {
         PositionsResponse.Builder response = PositionsResponse.newBuilder().addAllSites(SITES);
         mesh.sites.stream().filter(site -> mesh.isConnected(site, east)).forEach(site -> {
             response.addCompleteSites(site.name);
-            site.workers.forEach(worker -> worker.mirror.getRunningShards().forEach(shard -> {
-                GroupInspector inspector = new GroupInspector(
-                        (LegacyEngine) shard.engine,
-                        worker.translator,
-                        site.catalog.get(),
-                        worker.process.getNanoTime());
-                ((LegacyEngine) shard.engine)
-                        .state
-                        .groups
-                        .values()
-                        .forEach(group -> response.addGroups(
-                                site.equals(east)
-                                        ? inspector.describeTarget(group, SITES, false)
-                                        : inspector.describeSource(group, "east", List.of())));
-            }));
+            response.addAllGroups(site.queryShards("east", PositionsRequest.getDefaultInstance()));
         });
         return new FailoverAssessment(response.build(), "east", source, 0, Long.MAX_VALUE, answeredSites, Set.of())
                 .createReport()

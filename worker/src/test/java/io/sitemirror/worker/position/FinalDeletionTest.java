@@ -335,11 +335,10 @@ class FinalDeletionTest extends CommitScenario {
     }
 
     private boolean hasImportedAtEast(long harborOffset) {
-        return getRunningShards(east).stream()
-                .flatMap(shard -> ((LegacyEngine) shard.engine).state.getPositions(east.getPartition(ORIGIN)).stream())
-                .flatMap(position -> position.getCheckpoints().stream())
-                .anyMatch(checkpoint -> checkpoint.getSite().equals("harbor")
-                        && checkpoint.position().offset() == harborOffset);
+        return east.listHeldPositions(GROUP, east.getPartition(ORIGIN)).stream()
+                .map(held -> held.checkpointsBySite().get("harbor"))
+                .anyMatch(checkpoint ->
+                        checkpoint != null && checkpoint.position().offset() == harborOffset);
     }
 
     private void restartAtHarborAfterADeletion() {

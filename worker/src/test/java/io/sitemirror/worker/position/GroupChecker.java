@@ -16,6 +16,7 @@ final class GroupChecker {
     static final String CONFLICT_PROBLEM = "position_conflict";
     static final String OVERRIDE_PROBLEM = "position_rewind_overridden";
     static final Set<String> AMBIGUITY_PROBLEMS = Set.of("position_rewind_ambiguous", "position_replay_unconfirmed");
+    private static final Set<String> REWIND_PROBLEMS = Set.of("position_rewind_ambiguous", "position_rewound");
     static final long MAX_AGE_NANOS = Duration.ofSeconds(10).toNanos();
 
     private static final long MAX_DEPARTURE_DELAY_NANOS = Duration.ofSeconds(5).toNanos();
@@ -270,7 +271,7 @@ final class GroupChecker {
                 results.checkCondition(
                         Oracle.FALSE_REWIND_REPORTED,
                         position >= history.getMaxCommit()
-                                || site.getProblemKinds(group.name).contains("position_rewind_ambiguous"),
+                                || site.getProblemKinds(group.name).stream().anyMatch(REWIND_PROBLEMS::contains),
                         () -> describePosition(site, partition, position) + ", expected " + history.getMaxCommit()
                                 + " or a report");
             }

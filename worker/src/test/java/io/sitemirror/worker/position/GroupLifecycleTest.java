@@ -6,6 +6,7 @@ import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.kafka.group.CoordinatorRecords;
 import io.sitemirror.worker.kafka.group.GroupRecord;
+import io.sitemirror.worker.position.LegacyBehavior.Deletion;
 import io.sitemirror.worker.position.model.Checkpoint;
 import io.sitemirror.worker.position.model.CommitDetails;
 import io.sitemirror.worker.topic.AdoptedPrefix;
@@ -72,6 +73,7 @@ class GroupLifecycleTest extends CommitScenario {
     /** With null gaps, a seed translates to the start of the topic's last incarnation, and with none to the log start. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
+    @LegacyBehavior(Deletion.REPLICATED_SEEDS)
     void seedInACopyHasPassedNoFormerIncarnation(boolean storedByFormerRelease) {
         runConsumer(harbor, ORIGIN, 200);
         if (storedByFormerRelease) {
@@ -114,11 +116,8 @@ class GroupLifecycleTest extends CommitScenario {
         mesh.advanceSeconds(5);
 
         assertThat(north.fetchPosition(GROUP, ORIGIN)).isNotNegative();
-        assertThat(getRunningShards(east).stream()
-                        .flatMap(shard ->
-                                ((LegacyEngine) shard.engine).state.getPositions(east.getPartition(ORIGIN)).stream())
-                        .map(position -> position.findCheckpoint(ORIGIN))
-                        .map(Checkpoint::position))
+        assertThat(east.listHeldPositions(GROUP, east.getPartition(ORIGIN)))
+                .map(held -> held.checkpointsBySite().get(ORIGIN).position())
                 .containsExactly(new OriginPosition(
                         catalog.exportedTopics().get("orders").topicId(), 0, 100));
         assertThat(east.fetchPosition(GROUP, ORIGIN)).isEqualTo(100);

@@ -2,7 +2,6 @@ package io.sitemirror.worker.position;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sitemirror.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -78,7 +77,7 @@ class InexactRunTest extends CommitScenario {
 
         boolean ready = new SimulatedCommands(mesh, report -> {}).runFailover(harbor, GROUP, Duration.ofSeconds(15));
 
-        KnownBug.expectFailure(
+        EngineChoice.expectLegacyFailure(
                 "inexact-run-hidden-by-earlier-commit",
                 "group is ready",
                 () -> assertThat(ready).as("group is ready").isFalse());

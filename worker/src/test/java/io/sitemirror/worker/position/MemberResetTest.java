@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.kafka.group.GroupRecord;
+import io.sitemirror.worker.position.LegacyBehavior.Deletion;
 import io.sitemirror.worker.position.query.FailoverReport;
 import io.sitemirror.worker.position.query.FailoverReport.State;
 import io.sitemirror.worker.position.query.FailoverRun;
@@ -19,6 +20,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** KafkaJS resets a stopped group by joining it with one plain topic, and commits -1 for the log end. */
 class MemberResetTest extends CommitScenario {
+    /** The state machine takes the plain topic of a reset for the group's subscription. */
+    private final State stateAfterReset =
+            EngineChoice.select(Deletion.SUBSCRIPTION_TIMING, State.READY, State.WOULD_SKIP);
+
     @BeforeEach
     void readAllOriginsAtNorth() {
         north.joinGroup(GROUP, SimulatedMesh.SITE_NAMES);
@@ -64,7 +69,7 @@ class MemberResetTest extends CommitScenario {
     void resetDoesNotReplaceTheSubscription(long offset) {
         resetAsMember(offset);
 
-        assertThat(runFailoverToEast()).isEqualTo(State.READY);
+        assertThat(runFailoverToEast()).isEqualTo(stateAfterReset);
     }
 
     @ParameterizedTest
@@ -72,13 +77,13 @@ class MemberResetTest extends CommitScenario {
     void resetWithAnotherAssignorDoesNotReplaceTheSubscription(long offset) {
         resetAsMember(offset, "range");
 
-        assertThat(runFailoverToEast()).isEqualTo(State.READY);
+        assertThat(runFailoverToEast()).isEqualTo(stateAfterReset);
     }
 
     @Test
     void resetToALaterOffsetDoesNotReplaceTheSubscription() {
         resetAsMember(400);
-        assertThat(runFailoverToEast()).isEqualTo(State.READY);
+        assertThat(runFailoverToEast()).isEqualTo(stateAfterReset);
     }
 
     @ParameterizedTest
@@ -102,9 +107,9 @@ class MemberResetTest extends CommitScenario {
         resetAsMember(-2);
 
         assertPositions(-2, 50, 50);
-        assertThat(runFailoverToEast()).isEqualTo(State.READY);
+        assertThat(runFailoverToEast()).isEqualTo(stateAfterReset);
         restartWorkers(north);
-        assertThat(runFailoverToEast()).isEqualTo(State.READY);
+        assertThat(runFailoverToEast()).isEqualTo(stateAfterReset);
     }
 
     @Test

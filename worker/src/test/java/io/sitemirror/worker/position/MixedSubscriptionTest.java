@@ -6,6 +6,7 @@ import io.sitemirror.testing.KnownBug;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.kafka.group.CoordinatorRecords;
 import io.sitemirror.worker.kafka.group.GroupRecord;
+import io.sitemirror.worker.position.LegacyBehavior.Deletion;
 import io.sitemirror.worker.position.query.FailoverReport;
 import io.sitemirror.worker.position.query.FailoverReport.State;
 import io.sitemirror.worker.topic.TopicCatalog;
@@ -99,7 +100,9 @@ class MixedSubscriptionTest extends CommitScenario {
         restartWorkers(north);
         north.leaveGroup(READER);
 
-        assertThat(runFailover().state()).isEqualTo(expected);
+        State refusal = topic.equals("orders") ? State.WOULD_SKIP : State.PARTLY_MIRRORED;
+        assertThat(runFailover().state())
+                .isEqualTo(EngineChoice.select(Deletion.SUBSCRIPTION_TIMING, expected, refusal));
     }
 
     @Test

@@ -184,7 +184,7 @@ class OpenPositionBugsTest extends CommitScenario {
 
         moveToEastBeforeTheLastTranslation(400);
 
-        expectFailure(
+        EngineChoice.expectLegacyFailure(
                 "two-unplanned-moves-conflict",
                 "position_conflict",
                 () -> assertThat(harbor.getProblemKinds()).isEmpty());

@@ -57,7 +57,7 @@ class OpenSeedBugsTest extends CommitScenario {
         mesh.restoreAll();
         mesh.advanceSeconds(15);
 
-        expectFailure(
+        EngineChoice.expectLegacyFailure(
                 "deletion-undone",
                 "but was: 200L",
                 () -> assertThat(harbor.fetchPosition(GROUP, ORIGIN)).isEqualTo(-1));

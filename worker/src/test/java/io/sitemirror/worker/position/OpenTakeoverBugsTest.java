@@ -101,7 +101,7 @@ class OpenTakeoverBugsTest {
         mesh.advanceSeconds(15);
 
         long minAgeMs = fetchIndex(east) == 30 ? 0 : 20_000;
-        expectFailure(
+        EngineChoice.expectLegacyFailure(
                 "untraced-wrong-reports",
                 "age from north",
                 () -> assertThat(east.getReportedStatus())
@@ -127,7 +127,7 @@ class OpenTakeoverBugsTest {
         east.restoreWorkers();
         mesh.advanceSeconds(10);
 
-        expectFailure(
+        EngineChoice.expectLegacyFailure(
                 SLUG,
                 "but was: 10",
                 () -> assertThat(fetchIndex(mesh.getSite("harbor"))).isEqualTo(35));

@@ -2,7 +2,7 @@ package io.sitemirror.worker.position;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sitemirror.worker.position.state.PositionState;
+import io.sitemirror.worker.position.session.ShardPosition;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -21,17 +21,15 @@ class SeedTakeoverTest extends CommitScenario {
 
         harbor.restoreWorkers();
         mesh.advanceSeconds(10);
-        assertThat(listReachedOffsets()).containsExactly(PositionState.NO_OFFSET);
+        assertThat(listReachedOffsets()).containsExactly(ShardPosition.NO_OFFSET);
 
         mesh.advanceSeconds(40);
         assertThat(listReachedOffsets()).containsExactly(200 + harbor.getShift("east"));
     }
 
     private List<Long> listReachedOffsets() {
-        return getRunningShards(harbor).stream()
-                .flatMap(
-                        shard -> ((LegacyEngine) shard.engine).state.getPositions(harbor.getPartition("east")).stream())
-                .map(PositionState::getReachedOffset)
+        return harbor.listHeldPositions(GROUP, harbor.getPartition("east")).stream()
+                .map(HeldPosition::reachedOffset)
                 .toList();
     }
 }

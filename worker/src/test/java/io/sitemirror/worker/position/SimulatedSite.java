@@ -250,7 +250,7 @@ final class SimulatedSite extends AbstractSite {
     }
 
     boolean hasConflict(String group, String origin) {
-        return queryShards(PositionsRequest.newBuilder().setGroup(group).build()).stream()
+        return queryShards(name, PositionsRequest.newBuilder().setGroup(group).build()).stream()
                 .flatMap(summary -> summary.getPositionsList().stream())
                 .anyMatch(position ->
                         position.getTopic().equals(getPartition(origin).topic())
@@ -260,10 +260,12 @@ final class SimulatedSite extends AbstractSite {
 
     /** Does what {@code failover} asks of the position owners. */
     void resolveConflicts(String group) {
-        queryShards(PositionsRequest.newBuilder()
-                .setGroup(group)
-                .addResolveGroups(group)
-                .build());
+        queryShards(
+                name,
+                PositionsRequest.newBuilder()
+                        .setGroup(group)
+                        .addResolveGroups(group)
+                        .build());
     }
 
     /** Adds partitions, which have the offsets of the first. */

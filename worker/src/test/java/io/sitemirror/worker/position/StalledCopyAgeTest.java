@@ -129,11 +129,8 @@ class StalledCopyAgeTest {
     }
 
     private boolean hasCheckpointOfEpochOne() {
-        return east.workers.stream()
-                .flatMap(worker -> worker.mirror.getRunningShards().stream())
-                .flatMap(shard ->
-                        ((LegacyEngine) shard.engine).state.getPositions(east.findLog(PARTITION).partition).stream())
-                .flatMap(position -> position.getCheckpoints().stream())
+        return east.listHeldPositions(GROUP, east.findLog(PARTITION).partition).stream()
+                .flatMap(held -> held.checkpointsBySite().values().stream())
                 .anyMatch(checkpoint -> checkpoint.position().leaderEpoch() == 1);
     }
 

@@ -43,6 +43,7 @@ record BlockCodec(List<String> topics, List<VersionEntry> versions, List<Uuid> t
                 .setGroupSeeded(local.seeded);
         for (TrackedPosition position : block.positions) {
             stored.addPositions(codec.encodePosition(block.group, position.readPosition(), metadataEncoder)
+                    .setAmbiguousReplayEndOffset(position.rewoundEndOffset)
                     .setLastActiveSite(!local.movedAway));
         }
         stored.addAllTopics(codec.topics);

@@ -7,12 +7,15 @@ import io.sitemirror.worker.position.model.VersionVector;
 import io.sitemirror.worker.position.store.StateFormat;
 import io.sitemirror.worker.proto.ReplicatedGroup;
 import io.sitemirror.worker.proto.StoredGroup;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 
 /** Converts a group's replicated and local facts to and from their Protobuf messages. */
@@ -57,13 +60,19 @@ final class FactsCodec {
         LocalFacts local = group.readLocalFacts();
         List<TopicPartition> partitions =
                 group.listTracked().stream().map(TrackedPosition::getPartition).toList();
+        List<String> topics = StateFormat.selectStoredTopics(group.getFacts().topics(), partitions);
+        Set<String> otherRunTopics = new HashSet<>(local.runTopics);
+        otherRunTopics.removeAll(group.getFacts().topics());
         StoredGroup.Builder stored = StoredGroup.newBuilder()
-                .setFacts(encodeFacts(group.getFacts())
-                        .addAllTopics(
-                                StateFormat.selectStoredTopics(group.getFacts().topics(), partitions)))
-                .addAllMemberTopics(StateFormat.selectStoredTopics(local.memberTopics, partitions))
+                .setFacts(encodeFacts(group.getFacts()).addAllTopics(topics))
+                .setHasMembers(!local.memberTopics.isEmpty())
                 .addAllPatterns(new TreeSet<>(local.patterns))
-                .addAllRunTopics(StateFormat.selectStoredTopics(local.runTopics, partitions))
+                .addAllRunTopicIndexes(IntStream.range(0, topics.size())
+                        .filter(index -> local.runTopics.contains(topics.get(index)))
+                        .boxed()
+                        .toList())
+                .addAllOtherRunTopics(StateFormat.selectStoredTopics(otherRunTopics, partitions))
+                .addAllRunPatterns(new TreeSet<>(group.runPatterns))
                 .setSubscriptionCompacted(local.subscriptionCompacted)
                 .setStartTimeMs(local.startTimeMs)
                 .setDepartureTimeMs(local.departureTimeMs)
@@ -84,11 +93,15 @@ final class FactsCodec {
         return stored.build();
     }
 
+    /** The members' topics of the result are all topics of the run, or none. */
     static LocalFacts decodeLocalFacts(StoredGroup stored) {
         LocalFacts local = new LocalFacts();
-        local.memberTopics = internNames(stored.getMemberTopicsList());
         local.patterns = Set.copyOf(stored.getPatternsList());
-        local.runTopics = internNames(stored.getRunTopicsList());
+        local.runTopics = internNames(Stream.concat(
+                        stored.getRunTopicIndexesList().stream().map(stored.getFacts()::getTopics),
+                        stored.getOtherRunTopicsList().stream())
+                .toList());
+        local.memberTopics = stored.getHasMembers() ? local.runTopics : Set.of();
         local.subscriptionCompacted = stored.getSubscriptionCompacted();
         local.startTimeMs = stored.getStartTimeMs();
         local.departureTimeMs = stored.getDepartureTimeMs();

@@ -64,7 +64,8 @@ record GroupQueries(GroupTable table, PositionSummary summary, PartitionView vie
             GroupReading reading = new GroupReading(group, query.catalog(), view, getOffsets());
             response.addGroups(
                     local
-                            ? new TargetDescriber(reading).describeGroup(findAgesMs(group), request.hasGroup())
+                            ? new TargetDescriber(reading, summary.inexactCommits)
+                                    .describeGroup(findAgesMs(group), request.hasGroup())
                             : new SourceDescriber(reading, peerSite).describeGroup(request.getSeededTopicsList()));
         }
     }

@@ -324,7 +324,9 @@ final class GroupReading {
     }
 
     private boolean isStatefulApplication() {
-        return group.getFacts().traits().contains(GroupFacts.Trait.STATEFUL_STREAMS)
+        // The trait outlasts the internal topics, which each reachable site looks for itself.
+        return (group.getFacts().traits().contains(GroupFacts.Trait.STATEFUL_STREAMS)
+                        && (view.hasUnreachableSite() || scope.streamsDetector().hasInternalTopics(group.getName())))
                 || scope.streamsDetector()
                         .isStatefulApplication(
                                 group.getName(),

@@ -61,6 +61,10 @@ final class PartitionView implements LogView {
         commitNanos = source;
     }
 
+    boolean hasUnreachableSite() {
+        return !reachability.getOutageStartsMs().isEmpty();
+    }
+
     /** Returns whether a lookup since {@link #select} was pending. */
     boolean isPending() {
         return pending;

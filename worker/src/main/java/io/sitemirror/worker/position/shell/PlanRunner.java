@@ -139,7 +139,17 @@ final class PlanRunner implements WritePlanner {
         if (position.removed || position.clamped) {
             return false;
         }
-        OffsetPlanner.planOffset(position.group, position.index, view.select(position));
+        OffsetPlan plan = OffsetPlanner.planOffset(position.group, position.index, view.select(position));
+        // Unlike the other preparations, these two do not depend on a translation that is in flight.
+        for (int count = 0;
+                count < MAX_PREPARATION_COUNT
+                        && plan instanceof OffsetPlan.Prepare prepare
+                        && (prepare.event() instanceof GroupEvent.TopicChecked
+                                || prepare.event() instanceof GroupEvent.LookupStarted);
+                count++) {
+            table.applyEvent(position.group, prepare.event());
+            plan = OffsetPlanner.planOffset(position.group, position.index, view.select(position));
+        }
         return view.isPending();
     }
 

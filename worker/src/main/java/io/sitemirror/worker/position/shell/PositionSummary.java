@@ -57,6 +57,8 @@ final class PositionSummary {
         }
     }
 
+    final InexactCommits inexactCommits = new InexactCommits();
+
     private final Map<String, Figures> sources = new HashMap<>();
     private final Map<String, Map<TrackedGroup, Integer>> problemGroups = new HashMap<>();
     private final Set<TrackedPosition> rewoundPositions = new HashSet<>();
@@ -92,7 +94,11 @@ final class PositionSummary {
         Position content = state == TranslationState.NONE ? null : position.readPosition();
         Selection selection =
                 content == null ? null : Selection.of(content.listVersions(), position.group.getSettings());
-        setRewound(position, content == null || selection == null ? null : findLoweringSite(content, selection));
+        List<Checkpoint> current = content == null || selection == null || selection.isIndependent()
+                ? List.of()
+                : content.listCheckpoints(selection.winners());
+        inexactCommits.updatePosition(position, current);
+        setRewound(position, content == null ? null : RewoundRanges.updateRewoundEnd(position, content, current));
         List<String> sites = selection != null && selection.isConflict() ? selection.participants() : List.of();
         if (sites.equals(position.conflictSites)) {
             return;
@@ -188,20 +194,6 @@ final class PositionSummary {
                 "Delete unused groups, narrow the subscription, or list the group in groups.exclude.");
     }
 
-    /** Returns the site of a current rewind that is still below a superseded commit of another site, or null. */
-    private static @Nullable String findLoweringSite(Position position, Selection selection) {
-        if (position.checkpoints.size() < 2 || selection.isIndependent()) {
-            return null;
-        }
-        for (Checkpoint current : position.listCheckpoints(selection.winners())) {
-            if (!current.version().seed()
-                    && !RewoundRanges.listFurtherCommits(position, current).isEmpty()) {
-                return current.getSite();
-            }
-        }
-        return null;
-    }
-
     private void setRewound(TrackedPosition position, @Nullable String site) {
         boolean wasRewound = site == null
                 ? !rewoundPositions.isEmpty() && rewoundPositions.remove(position)
@@ -210,8 +202,8 @@ final class PositionSummary {
             problems.report(
                     REWOUND,
                     position.group.getName(),
-                    "A commit at " + site + " has lowered the group's position in " + position.partition
-                            + " at all sites.",
+                    "A rewind has lowered the group's position in " + position.partition + " to that of " + site
+                            + ", at all sites.",
                     "If no replay is intended, stop the group and reset it forward. Otherwise this ends with the replay.");
         }
     }

@@ -125,7 +125,10 @@ final class RecordApplier implements OffsetsListener<TrackedPosition> {
         Set<String> topics = group.findMemberTopics();
         if (wasEmpty && !topics.isEmpty()) {
             group.joinTimeMs = timeMs;
+            group.runPatterns = Set.of();
         }
+        group.addRunPatterns();
+        table.factsToStore.add(group);
         // The stored facts reflect a record that is read again.
         if (recordOffset >= knownEndOffset) {
             table.applyEvent(group, new GroupEvent.MembersChanged(topics, group.findMemberPatterns(), timeMs));

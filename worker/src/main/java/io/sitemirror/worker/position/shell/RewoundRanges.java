@@ -3,11 +3,53 @@ package io.sitemirror.worker.position.shell;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.position.core.Checkpoint;
 import io.sitemirror.worker.position.core.Position;
+import io.sitemirror.worker.position.model.VersionVector;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the commits that a rewind has lowered. */
 final class RewoundRanges {
     private RewoundRanges() {}
+
+    /**
+     * Updates {@link TrackedPosition#rewoundEndOffset}, which outlasts the checkpoint that had it. Returns the site of a
+     * {@code current} checkpoint while all are below that offset, otherwise null.
+     */
+    static @Nullable String updateRewoundEnd(TrackedPosition tracked, Position position, List<Checkpoint> current) {
+        long endOffset = tracked.rewoundEndOffset;
+        if (endOffset == 0 && position.checkpoints.size() < 2) {
+            return null;
+        }
+        Map<VersionVector, Checkpoint> furthest = new HashMap<>();
+        Comparator<Checkpoint> byOffset = Comparator.comparingLong(
+                checkpoint -> checkpoint.progress().position().offset());
+        current.forEach(checkpoint ->
+                furthest.merge(checkpoint.getLineage().rewinds(), checkpoint, BinaryOperator.maxBy(byOffset)));
+        Checkpoint lowest = furthest.values().stream().min(byOffset).orElse(null);
+        if (lowest != null) {
+            endOffset = listFurtherCommits(position, lowest).stream()
+                    .mapToLong(further -> further.progress().position().offset())
+                    .reduce(endOffset, Math::max);
+        }
+        boolean replaying = lowest != null
+                && !lowest.version().seed()
+                && lowest.progress().position().offset() < endOffset
+                && position.checkpoints.stream()
+                        .allMatch(other -> other.progress()
+                                .position()
+                                .topicId()
+                                .equals(lowest.progress().position().topicId()));
+        long newEndOffset = replaying ? endOffset : 0;
+        if (newEndOffset != tracked.rewoundEndOffset) {
+            tracked.rewoundEndOffset = newEndOffset;
+            tracked.group.owner.blocksToStore.add(tracked.group.assignBlock(tracked));
+        }
+        return lowest != null && replaying ? lowest.getSite() : null;
+    }
 
     /** Returns the commits that lack a rewind of {@code current}, and are further in the same topic. */
     static List<Checkpoint> listFurtherCommits(Position position, Checkpoint current) {

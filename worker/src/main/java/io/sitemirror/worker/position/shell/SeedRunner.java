@@ -50,6 +50,7 @@ final class SeedRunner implements CatalogView {
     private Map<String, Integer> previousPartitionCounts = Map.of();
     private Map<String, List<String>> missingTopics = Map.of();
     private int seedCount;
+    private int inferredSeedCount;
     private int speculativeSeedCount;
 
     SeedRunner(GroupTable table, SiteReachability reachability) {
@@ -173,25 +174,37 @@ final class SeedRunner implements CatalogView {
         return topicsBySite;
     }
 
+    /** A group gets all of its seeds of one kind or none, because a part would only delay the other groups. */
     private List<Seed> limitSeeds(TrackedGroup group, List<Seed> seeds) {
-        List<Seed> admitted = new ArrayList<>(seeds.size());
+        long addedCount = seeds.stream()
+                .filter(seed -> seed.reason() != Seed.Reason.RESET_POLICY)
+                .count();
+        long inferredCount = seeds.stream()
+                .filter(seed -> seed.reason() == Seed.Reason.INFERRED)
+                .count();
         group.exceededSeedLimit = null;
-        int addedCount = 0;
-        for (Seed seed : seeds) {
-            int limit = seed.reason() == Seed.Reason.INFERRED ? MAX_INFERRED_SEED_COUNT : MAX_SEED_COUNT;
-            if (seed.reason() == Seed.Reason.RESET_POLICY) {
-                admitted.add(seed);
-            } else if (seedCount + addedCount >= limit
-                    && group.countSeeds(false) + addedCount >= GUARANTEED_SEED_COUNT) {
-                group.exceededSeedLimit = "The group has no start position in " + seed.partition()
-                        + " and further uncommitted partitions, because one partition of __consumer_offsets is limited to "
-                        + limit + " such seeds.";
-            } else if (table.admitsPosition(group, addedCount)) {
-                admitted.add(seed);
-                addedCount++;
-            }
+        if (addedCount > Math.max(GUARANTEED_SEED_COUNT, MAX_SEED_COUNT - seedCount)) {
+            group.exceededSeedLimit = describeLimit(addedCount, MAX_SEED_COUNT + " seeds");
+            return List.of();
         }
-        return admitted;
+        if (addedCount > 0 && !table.admitsPosition(group, (int) addedCount - 1)) {
+            return List.of();
+        }
+        if (inferredCount > Math.max(GUARANTEED_SEED_COUNT, MAX_INFERRED_SEED_COUNT - inferredSeedCount)) {
+            group.exceededSeedLimit = describeLimit(inferredCount, MAX_INFERRED_SEED_COUNT + " inferred seeds");
+            return seeds.stream()
+                    .filter(seed -> seed.reason() != Seed.Reason.INFERRED)
+                    .toList();
+        }
+        group.countedInferredSeeds += (int) inferredCount;
+        inferredSeedCount += (int) inferredCount;
+        return seeds;
+    }
+
+    private static String describeLimit(long partitionCount, String limit) {
+        return "The group has no commit in " + partitionCount
+                + " partitions. They get no start position, because one partition of __consumer_offsets is limited to "
+                + limit + ".";
     }
 
     private void addSpeculativeSeeds(TrackedGroup group, List<Seed> seeds, Seed.Reason reason) {
@@ -223,6 +236,11 @@ final class SeedRunner implements CatalogView {
     private void countSeeds(TrackedGroup group) {
         seedCount += group.countSeeds(false) - group.countedSeeds;
         speculativeSeedCount += group.countSeeds(true) - group.countedSpeculativeSeeds;
+        // A position does not record why it is seeded, so the inferred seeds are taken to be the last that commits
+        // replace.
+        int replacedCount = Math.max(0, group.countedInferredSeeds - group.countSeeds(false));
+        inferredSeedCount -= replacedCount;
+        group.countedInferredSeeds -= replacedCount;
         group.countedSeeds = group.countSeeds(false);
         group.countedSpeculativeSeeds = group.countSeeds(true);
     }

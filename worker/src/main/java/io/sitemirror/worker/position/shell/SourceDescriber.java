@@ -4,7 +4,6 @@ import com.google.re2j.Pattern;
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.position.core.Checkpoint;
-import io.sitemirror.worker.position.core.GroupFacts;
 import io.sitemirror.worker.position.core.LocalFacts;
 import io.sitemirror.worker.position.shell.GroupReading.Row;
 import io.sitemirror.worker.position.state.MirrorScope;
@@ -167,8 +166,12 @@ final class SourceDescriber {
                     .filter(Objects::nonNull)
                     .forEach(summary::addTopologyTopics);
         }
-        List<Pattern> patterns = SeedRunner.compilePatterns(local.patterns);
+        List<Pattern> lastPatterns = SeedRunner.compilePatterns(local.patterns);
+        List<Pattern> runPatterns = SeedRunner.compilePatterns(reading.group.runPatterns);
         for (String topic : currentTopics) {
+            // The members that read the topic may have stopped before the last ones.
+            List<Pattern> patterns =
+                    lastPatterns.stream().anyMatch(pattern -> pattern.matches(topic)) ? lastPatterns : runPatterns;
             String targetName = findTargetName(topic);
             if (targetName == null
                     || currentTopics.contains(targetName)
@@ -218,7 +221,7 @@ final class SourceDescriber {
 
     /** A group keeps a limited number of patterns, which may lack the one that matches {@code topic}. */
     private static boolean hasKnownPatterns(String topic, List<Pattern> patterns) {
-        return patterns.size() < GroupFacts.MAX_PATTERN_COUNT
+        return patterns.size() < TrackedGroup.MAX_RUN_PATTERN_COUNT
                 ? !patterns.isEmpty()
                 : patterns.stream().anyMatch(pattern -> pattern.matches(topic));
     }

@@ -118,6 +118,7 @@ final class TableCodec {
         if (stored.facts != null) {
             group.clientLeaderEpoch = stored.facts.getClientLeaderEpoch();
             group.joinTimeMs = stored.facts.getJoinTimeMs();
+            group.runPatterns = Set.copyOf(stored.facts.getRunPatternsList());
         }
         stored.subscriptions.forEach((key, part) -> {
             group.clientLeaderEpoch = Math.max(group.clientLeaderEpoch, part.getLeaderEpoch());
@@ -130,6 +131,11 @@ final class TableCodec {
                             false,
                             part.getSessionTimeoutMs()));
         });
+        Set<String> memberTopics = group.findMemberTopics();
+        if (!memberTopics.isEmpty() && local.memberTopics.containsAll(memberTopics)) {
+            local.memberTopics = Set.copyOf(memberTopics);
+        }
+        group.addRunPatterns();
         stored.blocks.values().forEach(block -> convertLocalFacts(block, local));
         table.applyEvent(
                 group,
@@ -145,7 +151,6 @@ final class TableCodec {
                     StateFormat.readMetadataParts(records, block.getKey()));
         }
         // A worker of an earlier release stores the subscription without the facts.
-        Set<String> memberTopics = group.findMemberTopics();
         if (!memberTopics.equals(local.memberTopics)) {
             table.applyEvent(
                     group,
@@ -194,6 +199,7 @@ final class TableCodec {
             }
             table.applyEvent(group, new GroupEvent.PositionLoaded(position));
             TrackedPosition tracked = table.track(group, group.findIndex(position.partition));
+            tracked.rewoundEndOffset = stored.getAmbiguousReplayEndOffset();
             group.assignBlock(tracked, blockIndex).metadataPartCount = metadataParts.size();
             if (!stored.hasState()) {
                 for (StoredPositionBlock.Entry entry : stored.getCheckpointsList()) {

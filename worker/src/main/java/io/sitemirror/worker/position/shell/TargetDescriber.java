@@ -31,11 +31,13 @@ final class TargetDescriber {
     private final Map<String, Integer> firstMissingPartitions = new TreeMap<>();
     private final List<GroupSummary.Position> raisedPositions = new ArrayList<>();
     private final GroupReading reading;
+    private final InexactCommits inexactCommits;
     private final GroupSummary.Builder summary;
     private final MirrorScope scope;
     private final OffsetTranslator offsets;
 
-    TargetDescriber(GroupReading reading) {
+    TargetDescriber(GroupReading reading, InexactCommits inexactCommits) {
+        this.inexactCommits = inexactCommits;
         this.reading = reading;
         summary = reading.summary;
         scope = reading.scope;
@@ -144,6 +146,9 @@ final class TargetDescriber {
         if (current != null && row.isCommit()) {
             commitSources.add(current.getSite());
             inspectCommit(row, current);
+            // No site describes the positions of a removed one, so a third site may hold a longer copy.
+            summary.setInexact(summary.getInexact()
+                    || (deletedAtOrigin && !scope.configuredSites().contains(current.getSite())));
         }
         // The deletion at the group's last site may have been a reset.
         if (reading.group.getFacts().hasPendingDeletion() && row.position().hasOffset()) {
@@ -172,6 +177,9 @@ final class TargetDescriber {
     }
 
     private void inspectCommit(Row row, Checkpoint current) {
+        if (inexactCommits.mayBeFurthest(row.tracked(), current)) {
+            summary.setInexact(true);
+        }
         if (row.tracked().state == TranslationState.ACTIVE) {
             inspectActivePosition(row, current);
         } else if (!row.selection().isIndependent()
@@ -183,7 +191,7 @@ final class TargetDescriber {
 
     /**
      * Returns whether {@code selected} may have won only because a further commit of its lineage translates to an earlier
-     * offset. An inexact commit is only a lower bound.
+     * offset.
      */
     private static boolean mayBeFurther(Checkpoint other, Checkpoint selected) {
         if (other.version().seed()
@@ -199,7 +207,6 @@ final class TargetDescriber {
                     != null;
         }
         return position.offset() > readEnd.offset()
-                || (!other.progress().exact() && position.offset() == readEnd.offset())
                 || (readEnd.leaderEpoch() >= 0
                         && position.leaderEpoch() > readEnd.leaderEpoch()
                         && position.offset() < readEnd.offset());

@@ -14,11 +14,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /** A group, with the shard's queues, subscription records and stored blocks for it. */
 final class TrackedGroup extends Group {
+    static final int MAX_RUN_PATTERN_COUNT = 16;
+
     /** The positions that share one record of the checkpoint topic. */
     static final class Block {
         static final int MAX_POSITION_COUNT = 16;
@@ -48,6 +51,9 @@ final class TrackedGroup extends Group {
     /** When the current or last members first joined, or 0. They then compared all topics with their patterns. */
     long joinTimeMs;
 
+    /** The broker-side patterns of all members since then. */
+    Set<String> runPatterns = Set.of();
+
     /** When a local checkpoint last changed, or the group was loaded. */
     long exportNanos;
 
@@ -57,6 +63,7 @@ final class TrackedGroup extends Group {
     /** The group's part of the shard's seeds, as last counted. */
     int countedSeeds;
 
+    int countedInferredSeeds;
     int countedSpeculativeSeeds;
     boolean speculativeSeedLimitExceeded;
 
@@ -157,6 +164,19 @@ final class TrackedGroup extends Group {
                 .sorted()
                 .limit(GroupFacts.MAX_PATTERN_COUNT)
                 .collect(Collectors.toSet());
+    }
+
+    /** Adds the current members' patterns to {@link #runPatterns}, up to a limit. */
+    void addRunPatterns() {
+        runPatterns = Stream.concat(
+                        runPatterns.stream(),
+                        subscriptions.values().stream()
+                                .map(Subscription::pattern)
+                                .sorted())
+                .filter(pattern -> !pattern.isEmpty() && pattern.length() <= GroupFacts.MAX_PATTERN_LENGTH)
+                .distinct()
+                .limit(MAX_RUN_PATTERN_COUNT)
+                .collect(Collectors.toUnmodifiableSet());
     }
 
     /** Describes the limit because of which some of the group's positions are not mirrored, or returns null. */

@@ -36,6 +36,9 @@ final class TrackedPosition implements ShardPosition {
     /** Whether another transaction may overwrite the offset, so that it is written even if it is unchanged. */
     boolean rewriteDue;
 
+    /** The origin offset of the furthest commit that a rewind has lowered, until the group reaches it again; or 0. */
+    long rewoundEndOffset;
+
     boolean removed;
     TranslationState state = TranslationState.NONE;
     String source = "";
