@@ -63,8 +63,8 @@ public final class LinkFeed implements OriginFeed, AutoCloseable {
     }
 
     /** Returns the access to the copies at other sites, which shares this feed's connections and credit. */
-    public PeerFeed createPeerFeed(Supplier<MirrorConfig> config, Predicate<String> isPeerEnabled) {
-        return new LinkPeerFeed(config, isPeerEnabled);
+    public PeerFeed createPeerFeed(Supplier<MirrorConfig> config) {
+        return new LinkPeerFeed(config);
     }
 
     @Override
@@ -105,10 +105,7 @@ public final class LinkFeed implements OriginFeed, AutoCloseable {
     private final class LinkPeerFeed implements PeerFeed {
         private final Supplier<MirrorConfig> config;
 
-        private final Predicate<String> isPeerEnabled;
-
-        LinkPeerFeed(Supplier<MirrorConfig> config, Predicate<String> isPeerEnabled) {
-            this.isPeerEnabled = isPeerEnabled;
+        LinkPeerFeed(Supplier<MirrorConfig> config) {
             this.config = config;
         }
 
@@ -116,7 +113,6 @@ public final class LinkFeed implements OriginFeed, AutoCloseable {
         public List<String> getPeers(OriginPartition partition) {
             MirrorConfig current = config.get();
             return current.getOtherSites(site).stream()
-                    .filter(isPeerEnabled)
                     .filter(peer -> !peer.equals(partition.site())
                             && current.hasFlow(partition.site(), peer, partition.topic()))
                     .toList();

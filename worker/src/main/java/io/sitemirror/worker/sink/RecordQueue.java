@@ -291,6 +291,19 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
         return stalled;
     }
 
+    /** Returns the position after the blocks that precede the next discontinuity, or null if there are none. */
+    @Nullable
+    OriginPosition findQueuedEnd() {
+        OriginPosition end = null;
+        for (Entry entry : entries) {
+            if (!(entry instanceof Records records)) {
+                break;
+            }
+            end = records.block().nextPosition();
+        }
+        return end;
+    }
+
     /** Returns the position up to which the copy is complete. */
     @Nullable
     OriginPosition getCopiedPosition() {

@@ -65,7 +65,7 @@ public final class Sink implements AutoCloseable {
                     new BrokerTransactionClient(eventLoop),
                     reader,
                     feed,
-                    feed.createPeerFeed(config::get, peer -> false),
+                    feed.createPeerFeed(config::get),
                     sink.copies,
                     createRecorder.apply(eventLoop, reader),
                     requirements,

@@ -38,6 +38,9 @@ final class UpstreamSelector implements PeerSearch.Listener {
     /** One of several peers is followed for this long, because another one may have more records by then. */
     private static final long ROTATION_INTERVAL_NANOS = Duration.ofSeconds(15).toNanos();
 
+    private static final long MAX_CURRENT_LAG_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final long MIN_IDLE_NANOS = Duration.ofSeconds(2).toNanos();
+
     private final SinkContext context;
     private final RecordQueue queue;
     private final PartitionProblems problems;
@@ -63,6 +66,12 @@ final class UpstreamSelector implements PeerSearch.Listener {
     private boolean following;
 
     private boolean hasSeveralPeers;
+
+    /** The copy has lagged, and no peer has been asked since then whether it got further than the origin's log now ends. */
+    private boolean tailUnchecked = true;
+
+    private long idleOffset = -1;
+    private long idleSinceNanos;
 
     /** A peer that holds records which this copy lacks, while the origin does not serve them. */
     private @Nullable String longerCopySite;
@@ -94,6 +103,11 @@ final class UpstreamSelector implements PeerSearch.Listener {
 
     /** Ends the search. A stream that it has found belongs to the queue. */
     void reset() {
+        tailUnchecked |= search != null;
+        endSearch();
+    }
+
+    private void endSearch() {
         if (search != null) {
             search.cancel();
             search = null;
@@ -131,6 +145,10 @@ final class UpstreamSelector implements PeerSearch.Listener {
 
     /** Ends the following of a peer once the origin serves the partition again, or once another peer has its turn. */
     void returnToConnectedOrigin() {
+        if (context.scheduler().getNanoTime() - queue.getCaughtUpNanos() > MAX_CURRENT_LAG_NANOS) {
+            tailUnchecked = true;
+            idleSinceNanos = context.scheduler().getNanoTime();
+        }
         boolean originServes = settings.get().isEnabled(getIndex())
                 && context.peers().isConnected(queue.getOrigin().site());
         if (following
@@ -160,7 +178,7 @@ final class UpstreamSelector implements PeerSearch.Listener {
         boolean exported = settings.get().isEnabled(getIndex());
         if (exported && context.peers().isConnected(origin.site())) {
             retryImmediately();
-            if (queue.takeOriginStall()) {
+            if (queue.takeOriginStall() || isTailCheckDue()) {
                 startSearch(createRequests(null, settings.get().topic().origin().topicId()), false);
             }
         } else if (context.scheduler().getNanoTime() - nextSearchNanos >= 0
@@ -193,6 +211,7 @@ final class UpstreamSelector implements PeerSearch.Listener {
 
     @Override
     public void onNoRecords(PeerSearch.Query query, CopyListener.@Nullable End end) {
+        tailUnchecked |= end == null;
         OriginPosition position = query.request().position();
         boolean formerTopic =
                 !position.topicId().equals(settings.get().topic().origin().topicId());
@@ -210,6 +229,25 @@ final class UpstreamSelector implements PeerSearch.Listener {
     public void onFinished() {
         finishSearch();
         onChange.run();
+    }
+
+    /** Without a later write, no new leader epoch shows that the origin has lost a tail which this copy never received. */
+    private boolean isTailCheckDue() {
+        long nowNanos = context.scheduler().getNanoTime();
+        if (!tailUnchecked) {
+            return false;
+        }
+        if (idleOffset != queue.getCopiedOffset()) {
+            idleOffset = queue.getCopiedOffset();
+            idleSinceNanos = nowNanos;
+        }
+        if (queue.getCaughtUpNanos() - idleSinceNanos < MIN_IDLE_NANOS
+                || context.peers().getPeers(queue.getOrigin()).stream().noneMatch(context.peers()::isConnected)) {
+            return false;
+        }
+        tailUnchecked = false;
+        idleSinceNanos = nowNanos;
+        return true;
     }
 
     private int getIndex() {
@@ -272,7 +310,7 @@ final class UpstreamSelector implements PeerSearch.Listener {
         } else {
             delayNextSearch();
         }
-        reset();
+        endSearch();
     }
 
     private void retryImmediately() {
@@ -312,6 +350,7 @@ final class UpstreamSelector implements PeerSearch.Listener {
 
         @Override
         public void onEnd(End end) {
+            tailUnchecked |= end == End.INTERRUPTED;
             if (end != End.INTERRUPTED) {
                 longerCopySite = end == End.UNSERVED_RECORDS ? peer : null;
             }

@@ -1,5 +1,9 @@
 package io.sitemirror.worker.source;
 
+import io.sitemirror.worker.feed.RecordFingerprint;
+
+import io.sitemirror.client.OriginPosition;
+
 import static java.util.Objects.requireNonNull;
 
 import io.sitemirror.worker.feed.CopyRequest;
@@ -56,6 +60,10 @@ final class CopyReader implements LogCursor, LogListener {
     private @Nullable CopySeek seek;
     private @Nullable CopyScan scan;
     private @Nullable LogCursor cursor;
+
+    /** The writer had received the origin's records up to this offset when the request arrived. */
+    private long awaitedEndOffset = -1;
+
     private long fetchedEndOffset;
     private long caughtUpNanos = Long.MIN_VALUE;
     private boolean hasRefusedRecords;
@@ -133,6 +141,9 @@ final class CopyReader implements LogCursor, LogListener {
     public void onError(KafkaException retriedError) {}
 
     private void onState(CopyStates.State newState) {
+        if (state == null) {
+            awaitedEndOffset = findAwaitedEndOffset(newState.queuedEnd());
+        }
         state = newState;
         if (scan != null && !scan.updateMap(newState.map())) {
             restartSearch();
@@ -141,6 +152,27 @@ final class CopyReader implements LogCursor, LogListener {
         } else if (seek == null) {
             selectSegment();
         }
+    }
+
+    /**
+     * Records that the writer has queued may be lost at the origin by now. If the target waits at a new leader epoch,
+     * only those of earlier epochs count. Two sites that ask each other therefore never wait for each other.
+     */
+    private long findAwaitedEndOffset(@Nullable OriginPosition queuedEnd) {
+        CopyRequest.Successor successor = request.originSuccessor();
+        return queuedEnd != null
+                        && queuedEnd.topicId().equals(request.position().topicId())
+                        && queuedEnd.offset() > request.position().offset()
+                        && (successor == null || queuedEnd.leaderEpoch() < successor.leaderEpoch())
+                ? queuedEnd.offset()
+                : -1;
+    }
+
+    /** Returns whether the stream continues with what the writer appends to the last segment. */
+    private boolean awaitsAppends() {
+        CopyStates.State current = requireNonNull(state);
+        return request.follow()
+                || (current.queuedEnd() != null && current.map().progress().originEnd().offset() < awaitedEndOffset);
     }
 
     /** The copy was truncated or fenced again. Its writer's next state starts the search anew. */
@@ -163,12 +195,14 @@ final class CopyReader implements LogCursor, LogListener {
                 .orElse(null);
         if (segment != null) {
             int index = map.segments().lastIndexOf(segment);
+            RecordFingerprint lastRecord = request.lastRecord();
+            long originOffset = lastRecord == null ? request.position().offset() : lastRecord.coordinates().offset() + 1;
             seek = new CopySeek(
-                    reader, copy, map, index, request.position().offset(), offset -> startScan(map, segment, offset));
+                    reader, copy, map, index, originOffset, offset -> startScan(map, segment, offset));
             seek.start();
-        } else if (!request.follow()) {
+        } else if (!awaitsAppends()) {
             endStream(refusedSegments.isEmpty() ? segments.extendsBeyondPosition() : hasRefusedRecords);
-        } else if (!segments.isBehind()) {
+        } else if (request.follow() && !segments.isBehind()) {
             endStream(true);
         }
     }
@@ -226,6 +260,8 @@ final class CopyReader implements LogCursor, LogListener {
         boolean atEnd = scanBatches(current, current::locateInBatch);
         if (atEnd && request.follow() && current.isInLastSegment()) {
             current.finishSegment();
+        } else if (atEnd && awaitsAppends() && current.isInLastSegment()) {
+            return;
         }
         if (current.getStatus() == CopyScan.Status.SERVING) {
             found = true;
@@ -260,7 +296,7 @@ final class CopyReader implements LogCursor, LogListener {
         }
         if (current.getStatus() == CopyScan.Status.REFUSED) {
             endStream(true);
-        } else if (atEnd && !(request.follow() && current.isInLastSegment())) {
+        } else if (atEnd && !(awaitsAppends() && current.isInLastSegment())) {
             endStream(false);
         }
     }

@@ -1,5 +1,7 @@
 package io.sitemirror.worker.source;
 
+import static java.util.Objects.requireNonNull;
+
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.feed.CopyRequest;
@@ -43,7 +45,9 @@ final class CopyScan {
     private boolean contiguous;
 
     /** The last record below the target's position. */
-    private @Nullable RecordFingerprint predecessor;
+    private @Nullable OriginHeader predecessor;
+
+    private boolean hasLastRecord;
 
     private int leaderEpoch;
     private long nextOriginOffset;
@@ -107,7 +111,8 @@ final class CopyScan {
     void locateInBatch(LogBatch batch) {
         scanBatch(batch, (record, header) -> {
             if (header.offset() < nextOriginOffset) {
-                predecessor = RecordFingerprint.of(header, record);
+                predecessor = header;
+                hasLastRecord |= RecordFingerprint.of(header, record).equals(request.lastRecord());
                 return true;
             }
             status = judgeFirstRecord(record, header);
@@ -199,12 +204,20 @@ final class CopyScan {
     }
 
     private boolean continuesTarget() {
-        if (request.lastRecord() != null) {
-            return request.lastRecord().equals(predecessor);
+        RecordFingerprint lastRecord = request.lastRecord();
+        if (lastRecord != null) {
+            // The origin may have compacted later records before the target passed them. Only one of another leader
+            // epoch can belong to another history.
+            return hasLastRecord && requireNonNull(predecessor).leaderEpoch() == lastRecord.coordinates().leaderEpoch();
         }
-        return predecessor == null
-                || leaderEpoch == OriginPosition.UNKNOWN_EPOCH
-                || predecessor.coordinates().leaderEpoch() <= leaderEpoch;
+        if (leaderEpoch == OriginPosition.UNKNOWN_EPOCH) {
+            return true;
+        }
+        if (request.minLeaderEpoch() > OriginPosition.UNKNOWN_EPOCH) {
+            // The target has returned to a point of divergence. An earlier record would follow an earlier divergence.
+            return predecessor == null && (contiguous || segment.start().offset() == nextOriginOffset);
+        }
+        return predecessor == null || predecessor.leaderEpoch() <= leaderEpoch;
     }
 
     private boolean isNextRecord(LogRecord record, OriginHeader header) {

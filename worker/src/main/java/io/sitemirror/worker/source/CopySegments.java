@@ -31,11 +31,13 @@ record CopySegments(OffsetMap map, CopyRequest request) {
                 }
             } else if (segment.start().offset() == position.offset()) {
                 candidates.add(segment);
-            } else if (segment.start().offset() < position.offset() && !isRewound()) {
+            } else if (segment.start().offset() < position.offset() && position.leaderEpoch() == OriginPosition.UNKNOWN_EPOCH) {
                 lastOfTopic = segment;
+            } else if (segment.start().offset() < position.offset()) {
+                candidates.add(segment);
             }
         }
-        // Without a last record, nothing relates the position to the lost tail of an earlier segment.
+        // Without a last record or a leader epoch, nothing relates the position to the lost tail of an earlier segment.
         if (lastOfTopic != null) {
             candidates.add(lastOfTopic);
         }
@@ -88,11 +90,5 @@ record CopySegments(OffsetMap map, CopyRequest request) {
         return start.offset() <= record.offset()
                 && record.offset() < end.offset()
                 && (record.leaderEpoch() <= end.leaderEpoch() || end.leaderEpoch() == OriginPosition.UNKNOWN_EPOCH);
-    }
-
-    /** A target that has returned to a point of divergence continues only with a segment that starts at that point. */
-    private boolean isRewound() {
-        return request.minLeaderEpoch() > OriginPosition.UNKNOWN_EPOCH
-                && request.position().leaderEpoch() != OriginPosition.UNKNOWN_EPOCH;
     }
 }

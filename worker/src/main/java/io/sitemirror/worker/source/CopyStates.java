@@ -1,5 +1,8 @@
 package io.sitemirror.worker.source;
 
+import io.sitemirror.client.OriginPosition;
+import org.jspecify.annotations.Nullable;
+
 import io.sitemirror.worker.offsetsync.map.OffsetMap;
 import io.sitemirror.worker.runtime.Cancellable;
 import java.util.ArrayList;
@@ -19,8 +22,9 @@ public final class CopyStates {
      *
      * @param caughtUpNanos the copy held everything that was readable at the origin at this time, or {@link
      *     Long#MIN_VALUE}
+     * @param queuedEnd the position after the records that the writer is about to append to the last segment, or null
      */
-    public record State(OffsetMap map, long caughtUpNanos) {}
+    public record State(OffsetMap map, long caughtUpNanos, @Nullable OriginPosition queuedEnd) {}
 
     private final Map<TopicIdPartition, Supplier<State>> writers = new HashMap<>();
     private final Map<TopicIdPartition, List<Consumer<State>>> watchers = new HashMap<>();

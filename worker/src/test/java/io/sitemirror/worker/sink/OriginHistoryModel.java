@@ -1,0 +1,187 @@
+package io.sitemirror.worker.sink;
+
+import io.sitemirror.worker.sink.status.PartitionProblems;
+
+import io.sitemirror.client.OriginHeader;
+import io.sitemirror.worker.kafka.ProducerIdentity;
+import io.sitemirror.worker.kafka.fetch.LogRecord;
+import io.sitemirror.worker.kafka.produce.ProduceBatch;
+import io.sitemirror.worker.testing.SimulatedLog;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.apache.kafka.common.header.Header;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/**
+ * The oracle of one partition. Each committed record has a number and a parent, which is the record that preceded it at
+ * the origin when it was written. Lost tails and recreations make that a tree.
+ */
+final class OriginHistoryModel {
+    private static final ProducerIdentity PRODUCER = new ProducerIdentity("application", 1, (short) 0);
+    private static final int KEY_COUNT = 12;
+    private static final int ABORTED = -1;
+    private static final int NO_PARENT = -1;
+
+    private record Committed(int parent, OriginHeader coordinates, int key) {}
+
+    private final List<Committed> records = new ArrayList<>();
+
+    /** The numbers of the origin's current history, including those that retention or compaction has removed. */
+    private final List<Integer> history = new ArrayList<>();
+
+    /** The offsets at which no transaction is open. */
+    private final NavigableSet<Long> stableOffsets = new TreeSet<>(Set.of(0L));
+
+    private final Set<Integer> deletedNumbers = new HashSet<>();
+    private final Set<Integer> compactedNumbers = new HashSet<>();
+    private final Map<String, NavigableMap<Long, LogRecord>> copiesBySite = new HashMap<>();
+    private final ThreeSiteFixture sites;
+    private final int partition;
+
+    OriginHistoryModel(ThreeSiteFixture sites, int partition) {
+        this.sites = sites;
+        this.partition = partition;
+    }
+
+    SimulatedLog getOriginLog() {
+        return sites.north.getLog(partition);
+    }
+
+    int getRecordCount() {
+        return records.size();
+    }
+
+    Set<Integer> getCompactedNumbers() {
+        return compactedNumbers;
+    }
+
+    /** Returns the records that the origin can serve. */
+    List<Integer> getOriginNumbers() {
+        return history.stream().filter(number -> !deletedNumbers.contains(number) && !compactedNumbers.contains(number)).toList();
+    }
+
+    void appendRecords(int count) {
+        getOriginLog().appendRecords(createRecords(count));
+        stableOffsets.add(getOriginLog().getEndOffset());
+    }
+
+    void appendTransaction(int count, boolean commit) {
+        getOriginLog().appendTransactionalRecords(PRODUCER, commit ? createRecords(count) : Collections.nCopies(count, createRecord(ABORTED, 0)));
+        getOriginLog().appendMarker(PRODUCER, commit);
+        stableOffsets.add(getOriginLog().getEndOffset());
+    }
+
+    /** Loses the origin's entries from about {@code offset} on. A restore also returns to the leader epoch at that offset. */
+    void loseTail(long offset, boolean restore) {
+        SimulatedLog log = getOriginLog();
+        long endOffset = stableOffsets.ceiling(Math.max(offset, log.getStartOffset()));
+        if (restore) {
+            log.restoreEarlierEpoch(endOffset);
+        } else {
+            log.truncate(endOffset);
+        }
+        history.removeIf(number -> records.get(number).coordinates().offset() >= endOffset);
+        stableOffsets.tailSet(endOffset, false).clear();
+    }
+
+    void deleteRecordsBefore(long offset) {
+        long startOffset = stableOffsets.floor(offset);
+        getOriginLog().deleteRecordsBefore(startOffset);
+        history.stream().filter(number -> records.get(number).coordinates().offset() < startOffset).forEach(deletedNumbers::add);
+    }
+
+    void compactOrigin() {
+        Map<Integer, Integer> lastNumbersByKey = new HashMap<>();
+        history.forEach(number -> lastNumbersByKey.put(records.get(number).key(), number));
+        history.stream().filter(number -> !lastNumbersByKey.containsValue(number)).forEach(compactedNumbers::add);
+        getOriginLog().compact(record -> compactedNumbers.contains(getNumber(record)));
+    }
+
+    void compactCopy(ThreeSiteFixture.Site site) {
+        var unused = getCopiedNumbers(site);
+        site.getLog(partition).compactByKey();
+    }
+
+    /** Follows the deletion or recreation of the origin topic. */
+    void startNewTopic() {
+        history.clear();
+        stableOffsets.tailSet(0L, false).clear();
+    }
+
+    /** Returns every record that the copy at {@code site} has held, as a {@code read_uncommitted} consumer sees them. */
+    List<Integer> getCopiedNumbers(ThreeSiteFixture.Site site) {
+        return readCopy(site).stream().map(OriginHistoryModel::getNumber).toList();
+    }
+
+    /**
+     * Checks P2 and P3: each record is unchanged, has one origin header, and follows all its ancestors that the origin
+     * has not removed.
+     */
+    void checkCopy(ThreeSiteFixture.Site site, boolean allowsRepeats) {
+        String description = "partition " + partition + " at " + site.name + ": " + getCopiedNumbers(site);
+        // The site has reported that the records which could show a restore are removed.
+        boolean allowsSkips = allowsRepeats && site.getProblemKinds().contains(PartitionProblems.ORIGIN_UNVERIFIED);
+        Set<Integer> seenNumbers = new HashSet<>();
+        Set<Integer> passedNumbers = new HashSet<>();
+        for (LogRecord record : readCopy(site)) {
+            int number = getNumber(record);
+            assertThat(number).as("aborted record in %s", description).isNotEqualTo(ABORTED);
+            assertThat(record.headers()).extracting(Header::key).as("headers in %s", description).containsExactly("source", OriginHeader.KEY);
+            assertThat(OriginHeader.find(record.headers())).as("coordinates in %s", description).contains(records.get(number).coordinates());
+            boolean inOrder = seenNumbers.add(number) && !passedNumbers.contains(number);
+            assertThat(inOrder || allowsRepeats).as("record %d is not repeated or late in %s", number, description).isTrue();
+            for (int ancestor = records.get(number).parent(); ancestor != NO_PARENT && !seenNumbers.contains(ancestor); ancestor = records.get(ancestor).parent()) {
+                passedNumbers.add(ancestor);
+                assertThat(allowsSkips || compactedNumbers.contains(ancestor) || deletedNumbers.contains(ancestor))
+                        .as("record %d is not skipped before %d in %s", ancestor, number, description)
+                        .isTrue();
+            }
+        }
+    }
+
+    private static int getNumber(LogRecord record) {
+        return record.value().getInt(record.value().position());
+    }
+
+    private Collection<LogRecord> readCopy(ThreeSiteFixture.Site site) {
+        NavigableMap<Long, LogRecord> copy = copiesBySite.computeIfAbsent(site.name, unused -> new TreeMap<>());
+        site.getLog(partition).getRecordHistory().forEach(record -> copy.put(record.offset(), record));
+        return copy.values();
+    }
+
+    private List<LogRecord> createRecords(int count) {
+        SimulatedLog log = getOriginLog();
+        List<LogRecord> batch = new ArrayList<>();
+        for (int index = 0; index < count; index++) {
+            int number = records.size();
+            int key = number * number % KEY_COUNT;
+            records.add(new Committed(
+                    history.isEmpty() ? NO_PARENT : history.get(history.size() - 1),
+                    new OriginHeader(log.getTopicId(), log.getLeaderEpoch(), log.getEndOffset() + index),
+                    key));
+            history.add(number);
+            batch.add(createRecord(number, key));
+        }
+        return batch;
+    }
+
+    private LogRecord createRecord(int number, int key) {
+        return new LogRecord(
+                0,
+                sites.simulation.getCurrentTimeMillis(),
+                ByteBuffer.wrap(new byte[] {(byte) key}),
+                ByteBuffer.allocate(100).putInt(0, number),
+                new Header[] {ProduceBatch.createHeader("source", new byte[] {1})});
+    }
+}

@@ -1,0 +1,305 @@
+package io.sitemirror.worker.sink;
+
+import io.sitemirror.worker.sink.status.PartitionProblems;
+
+import io.sitemirror.worker.testing.Seeds;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/**
+ * P2, P3 and P8 under faults. In each episode one copy falls behind the other, the origin goes dark, and it returns in
+ * some state or stays dark.
+ */
+class SurvivorSimulationTest {
+    private static final int PARTITION_COUNT = 2;
+    private static final int EPISODE_COUNT = 3;
+    private static final long CONVERGENCE_TIMEOUT_MS = 90_000;
+    private static final boolean TRACE = Boolean.getBoolean("simulation.trace");
+
+    private enum Outcome {
+        STAYS_DARK,
+        INTACT,
+        LOST_TAIL,
+        RESTORED,
+        RETENTION,
+        RECREATED,
+        EMPTY
+    }
+
+    @Test
+    void survivorsConvergeExactlyOnceAndInOrder() {
+        Seeds.runAll(200, seed -> {
+            try (Run run = new Run(new Random(new Random(seed).nextLong()))) {
+                run.runEpisodes();
+            }
+        });
+    }
+
+    private static final class Run implements AutoCloseable {
+        private final Random random;
+        private final boolean compacted;
+        private final ThreeSiteFixture sites;
+        private final List<ThreeSiteFixture.Site> survivors;
+        private final List<OriginHistoryModel> partitions;
+
+        /** For each partition, the first record number from which on both copies must hold the same records. */
+        private final int[] firstSharedNumbers = new int[PARTITION_COUNT];
+
+        private boolean startedLate;
+        private boolean delaysRequests;
+        private boolean hasCompacted;
+        private boolean hasLostTail;
+        private boolean hasRestored;
+
+        /** Whether the episode has a fault after which a copy cannot get the records that only its peer holds. */
+        private boolean fillPrevented;
+
+        Run(Random random) {
+            this.random = random;
+            compacted = random.nextInt(4) == 0;
+            sites = new ThreeSiteFixture(random, PARTITION_COUNT, compacted ? "compact,delete" : "delete");
+            survivors = List.of(sites.east, sites.harbor);
+            partitions = IntStream.range(0, PARTITION_COUNT).mapToObj(index -> new OriginHistoryModel(sites, index)).toList();
+            sites.network.setRate("east", "harbor", 2_000L << random.nextInt(8));
+            sites.network.setRate("harbor", "east", 2_000L << random.nextInt(8));
+        }
+
+        @Override
+        public void close() {
+            sites.close();
+        }
+
+        void runEpisodes() {
+            startedLate = random.nextInt(3) == 0;
+            sites.advanceMillis(startedLate ? 0 : 2_000);
+            for (int episode = 0; episode < EPISODE_COUNT; episode++) {
+                delaysRequests = random.nextInt(3) == 0;
+                createLag();
+                Outcome outcome = Outcome.values()[random.nextInt(Outcome.values().length)];
+                // A copy that has never started does not ask for former topics, so that deleting it removes their records.
+                fillPrevented |= outcome == Outcome.RECREATED && startedLate;
+                // After a restore, leader epochs cannot tell a second lost tail from the one that a copy holds.
+                fillPrevented |= hasRestored && (outcome == Outcome.LOST_TAIL || outcome == Outcome.RESTORED);
+                hasRestored |= outcome == Outcome.RESTORED;
+                trace("origin is dark, and will be " + outcome);
+                sites.isolate(sites.north);
+                sites.heal(sites.east, sites.harbor);
+                runSteps(random.nextInt(40), false, true);
+                endFaults();
+                // A killed worker's delayed batch would add records to a copy after its peer has asked for them.
+                sites.advanceMillis(delaysRequests ? 5_000 : 0);
+                delaysRequests &= outcome == Outcome.INTACT || outcome == Outcome.STAYS_DARK;
+                if (outcome == Outcome.STAYS_DARK) {
+                    waitForConvergence(false);
+                }
+                returnOrigin(outcome);
+                waitForConvergence(true);
+                if (outcome == Outcome.EMPTY) {
+                    sites.createOriginTopic();
+                    survivors.forEach(ThreeSiteFixture.Site::receiveTopicList);
+                }
+                startedLate = false;
+                if (outcome == Outcome.LOST_TAIL || outcome == Outcome.RESTORED) {
+                    // Only the origin reports a divergence, so both copies must learn of it before the next outage.
+                    sites.advanceMillis(5_000);
+                }
+                if (fillPrevented || outcome == Outcome.EMPTY || outcome == Outcome.RESTORED) {
+                    // A record that both copies hold gives the next episode a common end.
+                    partitions.forEach(partition -> partition.appendRecords(1));
+                    waitForConvergence(true);
+                }
+                if (fillPrevented) {
+                    Arrays.setAll(firstSharedNumbers, index -> partitions.get(index).getRecordCount());
+                    fillPrevented = false;
+                }
+            }
+        }
+
+        private void createLag() {
+            runSteps(startedLate ? 0 : random.nextInt(10), true, false);
+            ThreeSiteFixture.Site lagging = survivors.get(random.nextInt(2));
+            trace(lagging.name + " lags");
+            if (random.nextInt(4) == 0) {
+                sites.cut(sites.north, lagging);
+            } else {
+                sites.isolate(lagging);
+            }
+            runSteps(10 + random.nextInt(20), true, false);
+        }
+
+        private void returnOrigin(Outcome outcome) {
+            if (random.nextInt(6) == 0) {
+                trace("the survivors are cut from each other");
+                sites.cut(sites.east, sites.harbor);
+                fillPrevented |= outcome != Outcome.INTACT && outcome != Outcome.STAYS_DARK;
+            }
+            if (outcome == Outcome.RECREATED) {
+                sites.createOriginTopic();
+            } else if (outcome == Outcome.EMPTY) {
+                sites.deleteOriginTopic();
+            }
+            partitions.forEach(partition -> damageOrigin(partition, outcome));
+            sites.north.restartWorker(0);
+            sites.north.assignShards(0);
+            for (ThreeSiteFixture.Site site : random.nextBoolean() ? survivors : List.of(sites.harbor, sites.east)) {
+                trace("origin returns to " + site.name);
+                sites.heal(sites.north, site);
+                runSteps(random.nextInt(3), outcome != Outcome.EMPTY, false);
+                site.receiveTopicList();
+            }
+            runSteps(random.nextInt(20), outcome != Outcome.EMPTY, false);
+            endFaults();
+        }
+
+        private void damageOrigin(OriginHistoryModel partition, Outcome outcome) {
+            if (outcome == Outcome.RECREATED || outcome == Outcome.EMPTY) {
+                partition.startNewTopic();
+                return;
+            }
+            long offset = random.nextLong(partition.getOriginLog().getEndOffset() + 1);
+            trace("offset " + offset + " of " + partition.getOriginLog().getEndOffset());
+            if (outcome == Outcome.LOST_TAIL || outcome == Outcome.RESTORED) {
+                hasLostTail = true;
+                partition.loseTail(offset, outcome == Outcome.RESTORED);
+            } else {
+                partition.getOriginLog().electLeader();
+                if (outcome == Outcome.RETENTION) {
+                    partition.deleteRecordsBefore(offset);
+                }
+            }
+        }
+
+        /** Unless {@code cutsSurvivors}, each survivor keeps a reachable worker. */
+        private void runSteps(int stepCount, boolean writes, boolean cutsSurvivors) {
+            survivors.forEach(site -> site.cluster.setFaultProbability(delaysRequests ? 0.01 : 0));
+            for (int step = 0; step < stepCount; step++) {
+                OriginHistoryModel partition = partitions.get(random.nextInt(PARTITION_COUNT));
+                if (writes) {
+                    writeToOrigin(partition);
+                }
+                injectFault(partition, cutsSurvivors);
+                sites.advanceMillis(1 + random.nextInt(500));
+            }
+            checkCopies();
+        }
+
+        private void writeToOrigin(OriginHistoryModel partition) {
+            switch (random.nextInt(20)) {
+                case 0 -> partition.getOriginLog().electLeader();
+                case 1, 2, 3, 4 -> partition.appendTransaction(1 + random.nextInt(3), random.nextInt(3) > 0);
+                case 5 -> IntStream.range(0, 60).forEach(index -> partition.appendTransaction(2, index % 7 > 0));
+                case 6 -> {
+                    if (compacted) {
+                        trace("origin is compacted");
+                        hasCompacted = true;
+                        partition.compactOrigin();
+                    }
+                }
+                default -> partition.appendRecords(1 + random.nextInt(10));
+            }
+        }
+
+        private void injectFault(OriginHistoryModel partition, boolean cutsSurvivors) {
+            ThreeSiteFixture.Site site = survivors.get(random.nextInt(2));
+            int workerIndex = random.nextInt(2);
+            switch (random.nextInt(50)) {
+                case 0, 1 -> {
+                    trace("kill " + site.name + " " + workerIndex);
+                    site.restartWorker(workerIndex);
+                    sites.advanceMillis(random.nextInt(1_500));
+                    site.assignShards(random.nextInt(2), random.nextInt(2));
+                }
+                case 2 -> site.assignShards(random.nextInt(2), random.nextInt(2));
+                case 3 -> {
+                    trace("pause " + site.name + " " + workerIndex);
+                    site.workers[workerIndex].process().pause();
+                    site.assignShards(1 - workerIndex, 1 - workerIndex);
+                    sites.advanceMillis(random.nextInt(4_000));
+                    site.workers[workerIndex].process().resume();
+                }
+                case 4 -> site.getLog(random.nextInt(PARTITION_COUNT)).electLeader();
+                case 5 -> {
+                    if (cutsSurvivors) {
+                        trace("peer fails");
+                        sites.cut(sites.east, sites.harbor);
+                        sites.advanceMillis(random.nextInt(6_000));
+                        sites.heal(sites.east, sites.harbor);
+                    }
+                }
+                case 6 -> {
+                    if (compacted && random.nextBoolean()) {
+                        trace("copy at " + site.name + " is compacted");
+                        hasCompacted = true;
+                        fillPrevented = true;
+                        partition.compactCopy(site);
+                    }
+                }
+                default -> {}
+            }
+        }
+
+        private void endFaults() {
+            survivors.forEach(site -> site.cluster.setFaultProbability(0));
+        }
+
+        private void waitForConvergence(boolean originServes) {
+            for (long waitedMs = 0; waitedMs < CONVERGENCE_TIMEOUT_MS && findMissingRecords(originServes) != null; waitedMs += 1_000) {
+                sites.advanceMillis(1_000);
+            }
+            // A repeated record can follow the last expected one.
+            sites.advanceMillis(1_500);
+            checkCopies();
+            assertThat(findMissingRecords(originServes)).isNull();
+            if (!sites.network.areSitesConnected("east", "harbor")) {
+                sites.heal(sites.east, sites.harbor);
+                sites.advanceMillis(500);
+            }
+        }
+
+        /** Checks P8, and returns a description of the first violation or null. */
+        private @Nullable String findMissingRecords(boolean originServes) {
+            // Compaction has removed the records that could show a restore, which a copy reports.
+            boolean unverified = hasCompacted && hasLostTail && survivors.stream().anyMatch(site -> site.getProblemKinds().contains(PartitionProblems.ORIGIN_UNVERIFIED));
+            fillPrevented |= unverified;
+            for (int index = 0; index < PARTITION_COUNT; index++) {
+                OriginHistoryModel partition = partitions.get(index);
+                Set<Integer> expectedNumbers = new TreeSet<>();
+                if (!fillPrevented) {
+                    int firstNumber = firstSharedNumbers[index];
+                    survivors.forEach(site -> expectedNumbers.addAll(partition.getCopiedNumbers(site)));
+                    expectedNumbers.removeIf(number -> number < firstNumber || partition.getCompactedNumbers().contains(number));
+                }
+                if (originServes) {
+                    List<Integer> originNumbers = partition.getOriginNumbers();
+                    expectedNumbers.addAll(originNumbers.subList(unverified ? Math.max(0, originNumbers.size() - 1) : 0, originNumbers.size()));
+                }
+                for (ThreeSiteFixture.Site site : survivors) {
+                    Set<Integer> missingNumbers = new TreeSet<>(expectedNumbers);
+                    partition.getCopiedNumbers(site).forEach(missingNumbers::remove);
+                    if (!missingNumbers.isEmpty()) {
+                        return "Partition %d at %s lacks %s; problems: %s".formatted(index, site.name, missingNumbers, site.getProblemKinds());
+                    }
+                }
+            }
+            return null;
+        }
+
+        /** After a lost tail, the search for the last common record can end too early if compaction has removed that. */
+        private void checkCopies() {
+            partitions.forEach(partition -> survivors.forEach(site -> partition.checkCopy(site, hasCompacted && hasLostTail)));
+        }
+
+        private void trace(String event) {
+            if (TRACE) {
+                System.out.printf("%.3f %s%n", sites.simulation.getNanoTime() / 1e9, event);
+            }
+        }
+    }
+}

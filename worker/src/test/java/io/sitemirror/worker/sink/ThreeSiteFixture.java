@@ -1,0 +1,215 @@
+package io.sitemirror.worker.sink;
+
+import io.sitemirror.worker.config.HostPort;
+import io.sitemirror.worker.config.MirrorConfig;
+import io.sitemirror.worker.coordination.SiteAssignment;
+import io.sitemirror.worker.coordination.WorkerInfo;
+import io.sitemirror.worker.feed.LinkFeed;
+import io.sitemirror.worker.kafka.fetch.LogReader;
+import io.sitemirror.worker.link.Transport;
+import io.sitemirror.worker.offsetsync.SimulatedOffsetSyncs;
+import io.sitemirror.worker.runtime.ObservableValue;
+import io.sitemirror.worker.source.CopyStates;
+import io.sitemirror.worker.source.SourceContext;
+import io.sitemirror.worker.source.SourceServer;
+import io.sitemirror.worker.status.Problem;
+import io.sitemirror.worker.status.ProblemRegistry;
+import io.sitemirror.worker.testing.IgnoredCopyRequirements;
+import io.sitemirror.worker.testing.ManualScheduler;
+import io.sitemirror.worker.testing.SimulatedCluster;
+import io.sitemirror.worker.testing.SimulatedLog;
+import io.sitemirror.worker.testing.SimulatedNetwork;
+import io.sitemirror.worker.testing.SimulatedProcess;
+import io.sitemirror.worker.testing.StaticMembership;
+import io.sitemirror.worker.testing.TestConfigs;
+import io.sitemirror.worker.topic.CopyHistory;
+import io.sitemirror.worker.topic.OriginTopic;
+import io.sitemirror.worker.topic.RemoteTopic;
+import io.sitemirror.worker.topic.TopicCatalog;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+
+/** North's topic and its copies at East and Harbor, with the production source, feed, sink and offset syncs. */
+final class ThreeSiteFixture implements AutoCloseable {
+    static final String TOPIC = "orders";
+    static final String COPY = "north.orders";
+    private static final int WORKER_COUNT = 2;
+    private static final MirrorConfig CONFIG = TestConfigs.createThreeSites("");
+
+    final ManualScheduler simulation = new ManualScheduler();
+    final SimulatedNetwork network = new SimulatedNetwork(simulation);
+    final ObservableValue<MirrorConfig> config = new ObservableValue<>(CONFIG);
+    final Site north;
+    final Site east;
+    final Site harbor;
+    private final Map<String, SiteAssignment> assignments = new HashMap<>();
+    private final Random random;
+    private final int partitionCount;
+    private final String cleanupPolicy;
+
+    ThreeSiteFixture(Random random, int partitionCount, String cleanupPolicy) {
+        this.random = random;
+        this.partitionCount = partitionCount;
+        this.cleanupPolicy = cleanupPolicy;
+        network.setDelay("north", "harbor", Duration.ofMillis(45));
+        network.setDelay("east", "harbor", Duration.ofMillis(45));
+        north = new Site("north");
+        east = new Site("east");
+        harbor = new Site("harbor");
+        createOriginTopic();
+        for (Site site : List.of(east, harbor)) {
+            site.cluster.createTopic(COPY, partitionCount);
+            site.receiveTopicList();
+        }
+        getSites().forEach(site -> IntStream.range(0, site.workers.length).forEach(site::startWorker));
+        getSites().forEach(site -> site.assignShards(0, site.workers.length - 1));
+    }
+
+    List<Site> getSites() {
+        return List.of(north, east, harbor);
+    }
+
+    /** Creates or recreates the origin topic. The other sites learn of it in {@link Site#receiveTopicList}. */
+    void createOriginTopic() {
+        Uuid topicId = north.cluster.createTopic(TOPIC, partitionCount);
+        OriginTopic topic = new OriginTopic("north", TOPIC, topicId, partitionCount, Map.of("cleanup.policy", cleanupPolicy));
+        north.catalog.set(new TopicCatalog(true, Map.of(TOPIC, topic), Map.of(), Map.of()));
+    }
+
+    void deleteOriginTopic() {
+        north.cluster.deleteTopic(TOPIC);
+        north.catalog.set(new TopicCatalog(true, Map.of(), Map.of(), Map.of()));
+    }
+
+    void cut(Site first, Site second) {
+        network.cut(first.name, second.name);
+    }
+
+    void heal(Site first, Site second) {
+        network.heal(first.name, second.name);
+    }
+
+    void isolate(Site site) {
+        getSites().stream().filter(other -> !other.equals(site)).forEach(other -> cut(site, other));
+    }
+
+    void advanceMillis(long millis) {
+        simulation.advanceTime(Duration.ofMillis(millis));
+    }
+
+    @Override
+    public void close() {
+        getSites().forEach(site -> IntStream.range(0, site.workers.length).forEach(site::killWorker));
+    }
+
+    record Worker(SimulatedProcess process, StaticMembership membership, LinkFeed feed, SourceServer server, SinkTask sink) {}
+
+    final class Site {
+        final String name;
+        final SimulatedCluster cluster = new SimulatedCluster(simulation, random);
+        final ObservableValue<TopicCatalog> catalog = new ObservableValue<>(TopicCatalog.NOT_LOADED);
+        final ProblemRegistry problems = new ProblemRegistry();
+        final Worker[] workers;
+        UnaryOperator<Transport> transportDecorator = UnaryOperator.identity();
+        UnaryOperator<LogReader> sourceReaderDecorator = UnaryOperator.identity();
+        private int generation;
+
+        Site(String name) {
+            this.name = name;
+            workers = new Worker[name.equals("north") ? 1 : WORKER_COUNT];
+        }
+
+        /** Returns the origin's partition at North, and its copy elsewhere. */
+        SimulatedLog getLog(int partition) {
+            return cluster.getLog(new TopicPartition(equals(north) ? TOPIC : COPY, partition));
+        }
+
+        List<String> getProblemKinds() {
+            return problems.getProblems().stream().map(Problem::kind).distinct().toList();
+        }
+
+        /** Updates the catalog to North's current topic. */
+        void receiveTopicList() {
+            OriginTopic exported = north.catalog.get().exportedTopics().get(TOPIC);
+            OriginTopic origin = exported != null ? exported : catalog.get().remoteTopics().get(COPY).origin();
+            RemoteTopic copy = new RemoteTopic(origin, COPY, getLog(0).getTopicId(), partitionCount, 1_000, exported != null)
+                    .withHistory(new CopyHistory(true, 0, simulation.getCurrentTimeMillis()));
+            catalog.set(new TopicCatalog(true, Map.of(), Map.of(COPY, copy), Map.of()));
+        }
+
+        /** Assigns each shard to the worker with the given index. */
+        void assignShards(int... workerIndexes) {
+            List<WorkerInfo> members = Arrays.stream(workers).map(worker -> worker.membership().getSelf()).toList();
+            List<WorkerInfo> owners = Arrays.stream(workerIndexes).mapToObj(members::get).toList();
+            assignments.put(
+                    name,
+                    new SiteAssignment(name, ++generation, members, members.get(0), owners, equals(north) ? Map.of() : Map.of("north", owners), List.of()));
+            for (Site site : getSites()) {
+                Arrays.stream(site.workers).forEach(worker -> worker.membership().getAssignments().set(Map.copyOf(assignments)));
+            }
+        }
+
+        /** Replaces a worker, which has no shards until {@link #assignShards}. */
+        void restartWorker(int index) {
+            killWorker(index);
+            startWorker(index);
+            workers[index].membership().getAssignments().set(Map.copyOf(assignments));
+        }
+
+        private void startWorker(int index) {
+            SimulatedProcess process = new SimulatedProcess(simulation, Duration.ofMillis(random.nextInt(-200, 200)));
+            StaticMembership membership = new StaticMembership(name, WorkerInfo.create(new HostPort(name, 7400 + index), random.nextLong()));
+            Transport transport = transportDecorator.apply(network.addWorker(name, membership.getSelf().address(), process));
+            CopyStates copies = new CopyStates(process);
+            LinkFeed feed = LinkFeed.start(name, process, transport, membership.getAssignments(), problems);
+            SourceServer server = SourceServer.start(
+                    new SourceContext(
+                            name,
+                            process,
+                            process,
+                            sourceReaderDecorator.apply(cluster.createLogReader(process)),
+                            copies,
+                            config,
+                            catalog,
+                            problems,
+                            () -> false),
+                    transport);
+            SinkTask sink = null;
+            if (!equals(north)) {
+                LogReader reader = cluster.createLogReader(process);
+                SinkContext context = new SinkContext(
+                        process,
+                        cluster.createProduceClient(process),
+                        cluster.createTransactionClient(process),
+                        reader,
+                        feed,
+                        feed.createPeerFeed(config::get),
+                        copies,
+                        new SimulatedOffsetSyncs(cluster, process, reader, catalog, problems).recorder,
+                        new IgnoredCopyRequirements(),
+                        membership,
+                        problems);
+                sink = new SinkTask(name, context, config, catalog);
+            }
+            workers[index] = new Worker(process, membership, feed, server, sink);
+        }
+
+        /** Also frees the worker's native zstd contexts. Its sink is not closed, so it stores no final offset map. */
+        private void killWorker(int index) {
+            Worker worker = workers[index];
+            worker.process().resume();
+            worker.server().close();
+            worker.feed().close();
+            advanceMillis(0);
+            worker.process().kill();
+        }
+    }
+}
