@@ -16,9 +16,14 @@ public final class NorthOutage {
     /** Kills and restarts North, with {@code stepInterval} of undisturbed load after each move. */
     public static void runOnTestbed(Experiment experiment, Duration stepInterval, Report report)
             throws InterruptedException {
-        SiteFaults faults = new SiteFaults(experiment);
         experiment.printStep("Killing all of North");
-        faults.stopSite(NORTH);
+        new SiteFaults(experiment).stopSite(NORTH);
+        runAfterStop(experiment, stepInterval, report);
+    }
+
+    /** Like {@link #runOnTestbed}, when North is already dark. */
+    public static void runAfterStop(Experiment experiment, Duration stepInterval, Report report) throws InterruptedException {
+        SiteFaults faults = new SiteFaults(experiment);
         moveGroupsAway(experiment, report);
         experiment.runFor(stepInterval);
 

@@ -23,7 +23,9 @@ enum FaultKind {
     ONE_WAY_LINK(Scope.LINK),
     FLAP_LINK(Scope.LINK),
     DARK_SITE(Scope.SITE),
-    ISOLATED_START(Scope.SITE);
+    ISOLATED_START(Scope.SITE),
+    LOST_SITE(Scope.SITE),
+    CUT_PATH(Scope.SITE);
 
     /** What a fault acts on. Every scope except {@code WORKERS} causes an outage, of which the checker is told. */
     enum Scope {

@@ -1,11 +1,15 @@
 package io.sitemirror.testbed.chaos;
 
+import io.sitemirror.testbed.bench.SurvivorFill;
+import io.sitemirror.testbed.launcher.Testbed;
+import java.time.Duration;
+
 import io.sitemirror.testbed.bench.Experiment;
 import io.sitemirror.testbed.bench.SiteFaults;
 import io.sitemirror.testbed.checker.OutageLog;
 import java.util.List;
 
-/** Faults that separate one site from the other two. */
+/** Faults that separate one site from one or both of the others. */
 final class NetworkFaults {
     private static final int MIN_OUTAGE_MS = 3_000;
     private static final int MAX_OUTAGE_MS = 20_000;
@@ -56,13 +60,50 @@ final class NetworkFaults {
     }
 
     void runSiteOutage() throws InterruptedException {
+        waitForFirstPositions();
+        context.printStep("killing the site and moving its groups");
+        outages.stopSite(context.site);
+        moveGroupsAndRestartSite();
+    }
+
+    /** The site stays dark until its two copies are equal. It then restarts only because the run continues. */
+    void loseSite() throws InterruptedException {
+        waitForFirstPositions();
+        String laggingSite = drawPeer();
+        context.printStep("cutting off " + laggingSite + ", and killing the site before that outage ends");
+        Duration lag = Duration.ofMillis(context.random.nextInt(MIN_OUTAGE_MS, MAX_OUTAGE_MS / 2));
+        context.printStep(SurvivorFill.loseSite(context.experiment, context.site, laggingSite, lag).describe());
+        moveGroupsAndRestartSite();
+    }
+
+    /** The path stays cut until the records of both its ends have crossed the third site. */
+    void cutPath() throws InterruptedException {
+        String peer = drawPeer();
+        context.printStep("cutting the path to " + peer);
+        context.experiment.getChecker().getOutages().beginPathCut(Testbed.SITES.indexOf(context.site), Testbed.SITES.indexOf(peer), context.experiment.getTimeMs());
+        context.testbed.cutDirection(context.site, peer);
+        context.testbed.cutDirection(peer, context.site);
+        context.waitRandomTime(MIN_OUTAGE_MS, 2 * MIN_OUTAGE_MS);
+        for (String origin : List.of(context.site, peer)) {
+            context.printStep(origin + ": " + SurvivorFill.waitForRecords(context.experiment, origin).describe());
+        }
+        context.waitRandomTime(0, MAX_OUTAGE_MS / 2);
+        healLinks();
+    }
+
+    private String drawPeer() {
+        return context.getOtherSites().get(context.random.nextInt(2));
+    }
+
+    private void waitForFirstPositions() throws InterruptedException {
         // No replicator can move a position that never left its site; see journal/bug-move-before-first-translation.md.
         context.experiment.waitUntil(
                 "every group has its first positions",
                 Experiment.STEP_TIMEOUT,
                 context.experiment.getChecker()::hasAllPositions);
-        context.printStep("killing the site and moving its groups");
-        outages.stopSite(context.site);
+    }
+
+    private void moveGroupsAndRestartSite() throws InterruptedException {
         context.experiment.moveGroups(context.site, context.getOtherSites());
         context.waitRandomTime(0, 2 * MIN_OUTAGE_MS);
         context.printStep("starting the site");

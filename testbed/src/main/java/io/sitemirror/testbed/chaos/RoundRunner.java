@@ -121,6 +121,8 @@ final class RoundRunner {
             case ONE_WAY_LINK -> network.runOneWayOutage();
             case FLAP_LINK -> network.flapLinks();
             case DARK_SITE -> network.runSiteOutage();
+            case LOST_SITE -> network.loseSite();
+            case CUT_PATH -> network.cutPath();
             case ISOLATED_START -> network.startWorkersInIsolation();
             default -> {
                 try (BrokerFaults brokers = new BrokerFaults(context)) {

@@ -65,6 +65,11 @@ public final class HistoryChecker {
         return new MoveHistory(run, groupId);
     }
 
+    /** Starts a check of P8 while a target cannot reach {@code origin}. */
+    public SurvivorCheck startSurvivorCheck(int origin) {
+        return new SurvivorCheck(run, partitions, origin);
+    }
+
     public List<String> getSites() {
         return run.sites;
     }
@@ -336,7 +341,8 @@ public final class HistoryChecker {
                 violations.createVerdict(
                         Promise.P7,
                         delayedCount > 0,
-                        String.format(Locale.ROOT, "%,d copies delayed by outages", delayedCount)));
+                        String.format(Locale.ROOT, "%,d copies delayed by outages", delayedCount)),
+violations.createVerdict(Promise.P8, run.peerRecordCount.sum() > 0, String.format(Locale.ROOT, "%,d records were only in one copy", run.peerRecordCount.sum())));
     }
 
     /** Marks the uncopied records from and to {@code site} as subject to P7. */

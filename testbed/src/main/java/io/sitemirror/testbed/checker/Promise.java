@@ -8,7 +8,8 @@ public enum Promise {
     P4("A translated position never skips a record"),
     P5("Checkpoints are at most 10 s old"),
     P6("The link budget is never exceeded"),
-    P7("Uncopied records are delayed, not lost");
+    P7("Uncopied records are delayed, not lost"),
+    P8("A record that one survivor holds reaches the other");
 
     private final String summary;
 

@@ -16,6 +16,7 @@ final class RunState {
     final LongAdder writeCount = new LongAdder();
     final LongAdder copiedRecordCount = new LongAdder();
     final LongAdder delayedRecordCount = new LongAdder();
+    final LongAdder peerRecordCount = new LongAdder();
     final LongAdder translatedPositionCount = new LongAdder();
     final LongAccumulator maxWriteLatencyMs = new LongAccumulator(Math::max, 0);
     final LongAccumulator maxCheckpointAgeMs = new LongAccumulator(Math::max, 0);

@@ -23,7 +23,8 @@ public enum ViolationKind {
     REPEATS_BEYOND_CHECKPOINT(Promise.P5),
     POSITION_REGRESSED(Promise.P5),
     BUDGET_EXCEEDED(Promise.P6),
-    DELAYED_RECORD_LOST(Promise.P7);
+    DELAYED_RECORD_LOST(Promise.P7),
+    RECORD_ONLY_AT_PEER(Promise.P8);
 
     private final Promise promise;
 

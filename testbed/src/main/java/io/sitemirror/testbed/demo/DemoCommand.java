@@ -1,5 +1,8 @@
 package io.sitemirror.testbed.demo;
 
+import io.sitemirror.testbed.bench.SurvivorFill;
+import io.sitemirror.testbed.launcher.Testbed;
+
 import static io.sitemirror.testbed.launcher.Testbed.HARBOR;
 
 import io.sitemirror.testbed.bench.Experiment;
@@ -31,6 +34,7 @@ import picocli.CommandLine.Spec;
 public final class DemoCommand implements Callable<Integer> {
     private static final double DEFAULT_SCALE = 0.02;
     private static final double MAX_SMALL_JVM_SCALE = 0.05;
+    private static final Duration SURVIVOR_LAG = Duration.ofSeconds(4);
 
     private static final int MIN_CORE_COUNT_FOR_DEFAULT_LOAD = 8;
 
@@ -102,7 +106,11 @@ public final class DemoCommand implements Callable<Integer> {
         Measurement measurement = new Measurement(experiment);
         SiteFaults faults = new SiteFaults(experiment);
         runLinkOutage(experiment, faults, report);
-        NorthOutage.runOnTestbed(experiment, stepInterval, report);
+        experiment.printStep("Cutting Harbor's link for " + SURVIVOR_LAG.toSeconds() + " s, and killing all of North before it returns");
+        SurvivorFill fill = SurvivorFill.loseSite(experiment, Testbed.NORTH, HARBOR, SURVIVOR_LAG);
+        experiment.printStep("Harbor copied North's records from East: " + fill.describe());
+        fill.addTo(report);
+        NorthOutage.runAfterStop(experiment, stepInterval, report);
         measurement.stop();
         measurement.reportLoad(report);
     }

@@ -80,9 +80,11 @@ public final class TestbedCommand {
                             paramLabel = "PEER",
                             converter = SiteConverter.class,
                             description = "Drop only the traffic from SITE to PEER.")
-                    Optional<String> peer) {
+                    Optional<String> peer,
+            @Option(names = "--both-directions", description = "With --to, also drop the traffic from PEER to SITE.") boolean bothDirections) {
         Testbed testbed = attachRunningTestbed();
         peer.ifPresentOrElse(toSite -> testbed.cutDirection(site.name, toSite), () -> testbed.cutSite(site.name));
+        peer.filter(unused -> bothDirections).ifPresent(fromSite -> testbed.cutDirection(fromSite, site.name));
     }
 
     @Command(name = "heal", description = "Restore a site's links.")

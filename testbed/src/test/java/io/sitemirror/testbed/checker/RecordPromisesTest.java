@@ -1,5 +1,7 @@
 package io.sitemirror.testbed.checker;
 
+import java.util.Map;
+
 import static io.sitemirror.testbed.checker.ScriptedHistory.EAST;
 import static io.sitemirror.testbed.checker.ScriptedHistory.HARBOR;
 import static io.sitemirror.testbed.checker.ScriptedHistory.NORTH;
@@ -24,7 +26,7 @@ class RecordPromisesTest {
     @Test
     void emptyRunExercisesNoPromise() {
         checker.checkLinkTraffic("to_harbor", 10, 1_000, 0);
-        assertThat(checker.finish(0)).hasSize(7).extracting(Verdict::outcome).containsOnly(Outcome.NOT_EXERCISED);
+        assertThat(checker.finish(0)).hasSize(8).extracting(Verdict::outcome).containsOnly(Outcome.NOT_EXERCISED);
     }
 
     @Test
@@ -36,7 +38,9 @@ class RecordPromisesTest {
         assertThat(checker.sampleLag(history.nowMs))
                 .isEqualTo(new LagSample(history.nowMs, 2, List.of(0, 0, 60_000), List.of(60_000, 0, 0), 0));
         checker.endOutage(Kind.LINK, HARBOR, history.nowMs);
+        SurvivorCheck survivors = checker.startSurvivorCheck(NORTH);
         history.appendRecords(HARBOR, 0, 1);
+        survivors.finish(history.nowMs);
         history.commitPosition(2);
         assertThat(checker.countOutstanding()).isEqualTo(2);
         history.observeTranslations(2);
@@ -45,6 +49,18 @@ class RecordPromisesTest {
 
         assertThat(checker.countOutstanding()).isZero();
         assertThat(checker.finish(history.nowMs)).extracting(Verdict::outcome).containsOnly(Outcome.HELD);
+    }
+
+    @Test
+    void detectsARecordThatOnlyOneSurvivorHoldsEvenIfItsOriginDeliversItLater() {
+        history.writeRecords(3);
+        history.appendRecords(EAST, 0, 1);
+        SurvivorCheck survivors = checker.startSurvivorCheck(NORTH);
+        history.appendRecords(HARBOR, 0);
+        survivors.finish(history.nowMs);
+        history.appendRecords(EAST, 2);
+        history.appendRecords(HARBOR, 1, 2);
+        assertThat(history.finishRun()).containsExactly(Map.entry(ViolationKind.RECORD_ONLY_AT_PEER, 1L));
     }
 
     @Test

@@ -28,7 +28,7 @@ class DemoIT {
         JsonNode report = new ObjectMapper().readTree(output.toString());
         assertThat(report.get("promises").findValuesAsText("outcome"))
                 .as(output.toString())
-                .hasSize(7)
+                .hasSize(8)
                 .containsOnly("held");
         assertThat(report.at("/failover/group_count").asInt())
                 .isPositive()

@@ -1,5 +1,10 @@
 package io.sitemirror.testbed.failover;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.stream.IntStream;
+
+import java.nio.file.StandardOpenOption;
 import static io.sitemirror.testbed.failover.ConsumerGroup.expectValues;
 import static io.sitemirror.testbed.failover.MirroredTopic.waitUntil;
 import static io.sitemirror.testbed.launcher.Testbed.EAST;
@@ -89,11 +94,12 @@ class OutageFailoverIT extends NorthTopicFixture {
         group.awaitPosition(HARBOR, 20, LAST_VALUE);
     }
 
-    /** Harbor never gets the values from 100 to 199, which East holds. */
+    /** Harbor passes the values from 100 to 199 while it cannot reach East, which holds them. */
     @Test
     void failoverRefusesToPassRecordsThatOnlyOneCopyHolds() throws Exception {
         topic.awaitLog(HARBOR, LAST_VALUE);
         testbed.cutDirection(NORTH, HARBOR);
+        testbed.cutDirection(EAST, HARBOR);
         topic.produceRecords(100);
         topic.awaitLog(EAST, 199);
         group.consumeAt(EAST, 0, 30);
@@ -103,15 +109,31 @@ class OutageFailoverIT extends NorthTopicFixture {
         // A connection that outlives the cut would still deliver the records.
         waitUntil(() -> assertThat(JavaPrograms.runCommand(testbed, "status", "--site", HARBOR)
                         .get("peers"))
-                .anyMatch(peer -> peer.get("connection_count").asInt() == 0));
+                .allMatch(peer -> peer.get("connection_count").asInt() == 0));
         topic.createAtOrigin(Map.of());
         topic.produceRecords(100);
         testbed.healSite(NORTH);
         assertThat(topic.awaitLog(HARBOR, 299)).hasSize(200);
+        testbed.healSite(EAST);
 
         JsonNode report = JavaPrograms.runCommand(testbed, 1, "failover", "--to", HARBOR, "--group", group.id());
         assertThat(report.at("/groups/0/state").asText()).isEqualToIgnoringCase("diverged");
         assertThat(report.at("/groups/0/skipped_record_count").isNull()).isTrue();
+    }
+
+    @Test
+    void laggingSurvivorGetsTheRecordsAndTheClampedPositionOfADarkOrigin() {
+        topic.awaitLog(HARBOR, LAST_VALUE);
+        testbed.cutSite(HARBOR);
+        topic.produceRecords(100);
+        group.consumeAt(EAST, 0, 160);
+        topic.awaitLog(EAST, 199);
+
+        testbed.cutSite(NORTH);
+        testbed.healSite(HARBOR);
+
+        assertThat(topic.awaitLog(HARBOR, 199).values()).containsExactlyElementsOf(IntStream.range(0, 200).boxed().toList());
+        group.awaitPosition(HARBOR, 160, 199);
     }
 
     @Test
@@ -152,6 +174,7 @@ class OutageFailoverIT extends NorthTopicFixture {
         ConsumerGroup seeking = createInterceptedGroup("seeking");
         ConsumerGroup resetting = createInterceptedGroup("resetting");
         ConsumerGroup inactive = topic.createGroup("inactive");
+        String initialConfig = Files.readString(testbed.getConfigFile());
         clampAtHarbor(List.of(group, continuing, restarting, seeking, resetting, inactive));
         JsonNode positions = JavaPrograms.runCommand(testbed, "positions", "--site", HARBOR, "--group", group.id());
         assertThat(positions.findPath("state").asText()).isEqualToIgnoringCase("clamped");
@@ -165,7 +188,7 @@ class OutageFailoverIT extends NorthTopicFixture {
             // The takeover appends a marker at the clamped position, and reloads all state.
             testbed.killWorker(HARBOR, 0);
             testbed.killWorker(HARBOR, 1);
-            testbed.healSite(NORTH);
+            Files.writeString(testbed.getConfigFile(), initialConfig);
             testbed.startSite(HARBOR);
             List<Long> offsets = List.copyOf(topic.awaitLog(HARBOR, 199).keySet());
 
@@ -197,10 +220,16 @@ class OutageFailoverIT extends NorthTopicFixture {
                 .withProperty("interceptor.classes", ProcessedRecordInterceptor.class.getName());
     }
 
-    private void clampAtHarbor(List<ConsumerGroup> groups) {
+    /** Pauses the topic while only East has its last values. After a mere cut of North, East would send them to Harbor. */
+    private void clampAtHarbor(List<ConsumerGroup> groups) throws IOException {
         topic.awaitLog(HARBOR, LAST_VALUE);
-        testbed.cutDirection(NORTH, HARBOR);
+        testbed.cutSite(HARBOR);
         topic.produceRecords(100);
+        topic.awaitLog(EAST, 199);
+        Files.writeString(testbed.getConfigFile(), "topics: {rules: [{pattern: " + topic.name + ", paused: true}]}\n", StandardOpenOption.APPEND);
+        waitUntil(() -> assertThat(JavaPrograms.runCommand(testbed, "status", "--site", HARBOR).get("flows"))
+                .anyMatch(flow -> flow.get("active_partition_count").asInt() < flow.get("partition_count").asInt()));
+        testbed.healSite(HARBOR);
         groups.forEach(moving -> moving.consumeAt(EAST, 0, 160));
         for (ConsumerGroup moving : groups) {
             moving.awaitPosition(HARBOR, 100, LAST_VALUE);

@@ -72,11 +72,14 @@ class LostTailIT extends ThreeSiteTestBase {
 
         electUncleanly(topics, 1, 2);
         north.sendValues("unclean", 0, "b2");
+        // Without Harbor, East passes the lost tail, so that the second election restores records that East lacks.
+        testbed.cutDirection(Testbed.HARBOR, EAST);
         testbed.startWorker(EAST, 0);
 
         harbor.assertValues("north.unclean", 0, "0", "1", "a2", "a3", "a4", "b2");
         harbor.waitForLostOffsets("origin_diverged", "north.unclean-0", 2, 4);
         east.assertValues("north.unclean", 0, "0", "1", "b2");
+        testbed.healSite(EAST);
         north.assertValues("harbor.unclean", 0, "0", "1", "a2", "a3", "a4");
         north.waitForLostOffsets("copy_truncated", "harbor.unclean-0", firstLostOffset, lastLostOffset);
 
@@ -132,7 +135,9 @@ class LostTailIT extends ThreeSiteTestBase {
             site.assertValues("north.reused", 0, "00", "a0", "a1", "a2", "b0", "b1", "b2", "b3");
         }
 
-        harbor.assertValues("north.restored", 0, "0", "1", "a2", "a3", "b2", "b3", "b4");
+        for (SiteClient site : List.of(east, harbor)) {
+            site.assertValues("north.restored", 0, "0", "1", "a2", "a3", "b2", "b3", "b4");
+        }
         harbor.waitForLostOffsets("origin_diverged", "north.restored-0", 2, 3);
         north.assertValues("harbor.restored", 0, "0", "1", "a2", "a3");
     }

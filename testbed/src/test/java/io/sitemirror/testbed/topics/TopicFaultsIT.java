@@ -21,20 +21,27 @@ class TopicFaultsIT extends ThreeSiteTestBase {
     }
 
     @Test
-    void reportsTheOffsetsThatTheOriginDeletedBeforeTheyWereCopied(Testbed testbed) throws Exception {
+    void copiesDeletedOffsetsFromAPeerAndReportsThoseThatNoSiteHolds(Testbed testbed) throws Exception {
         mirrorTopic("expired", "0");
         // A cut link would not do: it delivers what was in flight when it heals.
         testbed.killWorker(Testbed.HARBOR, 0);
         testbed.killWorker(Testbed.HARBOR, 1);
-        north.sendValues("expired", 0, "1", "2", "3");
+        north.sendValues("expired", 0, "1");
+        east.assertValues("north.expired", 0, "0", "1");
+        testbed.killWorker(Testbed.EAST, 0);
+        testbed.killWorker(Testbed.EAST, 1);
+        north.sendValues("expired", 0, "2", "3", "4");
         north.admin
-                .deleteRecords(Map.of(new TopicPartition("expired", 0), RecordsToDelete.beforeOffset(3)))
+                .deleteRecords(Map.of(new TopicPartition("expired", 0), RecordsToDelete.beforeOffset(4)))
                 .all()
                 .get();
+        testbed.startSite(Testbed.EAST);
         testbed.startSite(Testbed.HARBOR);
 
-        harbor.assertValues("north.expired", 0, "0", "3");
-        harbor.waitForLostOffsets("offsets_deleted", "north.expired-0", 1, 2);
+        for (SiteClient site : List.of(east, harbor)) {
+            site.assertValues("north.expired", 0, "0", "1", "4");
+            site.waitForLostOffsets("offsets_deleted", "north.expired-0", 2, 3);
+        }
     }
 
     @Test

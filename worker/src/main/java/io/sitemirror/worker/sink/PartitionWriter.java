@@ -179,6 +179,12 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
                 && queue.isSubscribedTo(settings.topic().origin().topicId());
     }
 
+    /** See {@link UpstreamSelector#getLongerCopySite}. */
+    @Nullable
+    String getLongerCopySite() {
+        return upstreams.getLongerCopySite();
+    }
+
     boolean isBlocked() {
         return problems.isBlocked();
     }

@@ -55,6 +55,7 @@ final class SinkTask {
     private final ObservableValue<MirrorConfig> config;
     private final ObservableValue<TopicCatalog> catalog;
     private final AppendScheduler appendScheduler;
+    private final LongerCopyReporter longerCopies;
     private final List<Cancellable> subscriptions;
     private volatile List<FlowStatus> status = List.of();
     private volatile @Nullable SiteAssignment statusAssignment;
@@ -75,6 +76,7 @@ final class SinkTask {
         this.catalog = catalog;
         Scheduler scheduler = context.scheduler();
         fenceContext = context.createFenceContext();
+        longerCopies = new LongerCopyReporter(context.problems());
         appendScheduler = new AppendScheduler(scheduler);
         context.peers().setConnectionListener(this::updateUpstreams);
         subscriptions = List.of(
@@ -109,6 +111,7 @@ final class SinkTask {
     void close() {
         subscriptions.forEach(Cancellable::cancel);
         shards.values().forEach(ShardWriter::close);
+        longerCopies.updateProblems(List.of());
     }
 
     private void reconcileShards() {
@@ -222,6 +225,7 @@ final class SinkTask {
             }
         }
         logCompletedTakeover(nowNanos);
+        longerCopies.updateProblems(shards.values());
         publishStatus(nowNanos);
     }
 

@@ -70,6 +70,9 @@ final class UpstreamSelector implements PeerSearch.Listener {
     /** The copy has lagged, and no peer has been asked since then whether it got further than the origin's log now ends. */
     private boolean tailUnchecked = true;
 
+    /** Whether the search is that check. The peer's lost tails of earlier times also extend beyond the copy's end. */
+    private boolean checksTail;
+
     private long idleOffset = -1;
     private long idleSinceNanos;
 
@@ -178,8 +181,10 @@ final class UpstreamSelector implements PeerSearch.Listener {
         boolean exported = settings.get().isEnabled(getIndex());
         if (exported && context.peers().isConnected(origin.site())) {
             retryImmediately();
-            if (queue.takeOriginStall() || isTailCheckDue()) {
+            boolean stalled = queue.takeOriginStall();
+            if (stalled || isTailCheckDue()) {
                 startSearch(createRequests(null, settings.get().topic().origin().topicId()), false);
+                checksTail = !stalled;
             }
         } else if (context.scheduler().getNanoTime() - nextSearchNanos >= 0
                 && context.peers().getPeers(origin).stream()
@@ -220,7 +225,7 @@ final class UpstreamSelector implements PeerSearch.Listener {
         } else if (formerTopic && end == null && search != null) {
             // Only the origin's own records are a reason to leave the former topic without this peer's answer.
             search.skipOtherTopics(position.topicId());
-        } else if (heldGap == null && end == CopyListener.End.UNSERVED_RECORDS) {
+        } else if (heldGap == null && end == CopyListener.End.UNSERVED_RECORDS && !checksTail) {
             longerCopySite = query.peer();
         }
     }
@@ -298,6 +303,7 @@ final class UpstreamSelector implements PeerSearch.Listener {
             queries.add(new PeerSearch.Query(followed.peer(), last.withFollow()));
         }
         following = follow;
+        checksTail = false;
         hasSeveralPeers = peers.size() > 1;
         searchPosition = queue.getCopiedPosition();
         searchNanos = context.scheduler().getNanoTime();
