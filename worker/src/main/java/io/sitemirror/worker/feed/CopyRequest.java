@@ -21,15 +21,16 @@ public record CopyRequest(
         int minLeaderEpoch,
         @Nullable Successor originSuccessor,
         boolean follow) {
-    /** How the origin continues: in a new leader epoch, with {@code record} unless the epoch starts with other entries. */
-    public record Successor(int leaderEpoch, @Nullable RecordFingerprint record) {
+    /**
+     * How the origin continues: with an entry of a new leader epoch at {@code offset}.
+     *
+     * @param record that entry, unless the target has received only skipped offsets of the epoch
+     */
+    public record Successor(int leaderEpoch, long offset, @Nullable RecordFingerprint record) {
         /** Returns whether the origin lacks {@code candidate}, which is the next record of a copy. */
-        public boolean replacesRecord(RecordFingerprint candidate) {
+        public boolean lacksRecord(RecordFingerprint candidate) {
             return candidate.coordinates().leaderEpoch() < leaderEpoch
-                    || (record != null
-                            && candidate.coordinates().offset()
-                                    <= record.coordinates().offset()
-                            && !candidate.equals(record));
+                    || (record != null && candidate.coordinates().offset() <= offset && !candidate.equals(record));
         }
     }
 
@@ -46,7 +47,7 @@ public record CopyRequest(
                         subscribe.getPosition().getOffset()),
                 subscribe.hasLastRecord() ? RecordFingerprint.fromProto(topicId, subscribe.getLastRecord()) : null,
                 options.getMinLeaderEpoch(),
-                options.hasOriginLeaderEpoch() ? new Successor(options.getOriginLeaderEpoch(), originRecord) : null,
+                options.hasOriginLeaderEpoch() ? new Successor(options.getOriginLeaderEpoch(), options.getOriginOffset(), originRecord) : null,
                 options.getFollow());
     }
 
@@ -63,7 +64,7 @@ public record CopyRequest(
                 .setMinLeaderEpoch(minLeaderEpoch)
                 .setFollow(follow);
         if (originSuccessor != null) {
-            options.setOriginLeaderEpoch(originSuccessor.leaderEpoch());
+            options.setOriginLeaderEpoch(originSuccessor.leaderEpoch()).setOriginOffset(originSuccessor.offset());
             if (originSuccessor.record() != null) {
                 options.setOriginRecord(originSuccessor.record().toProto());
             }

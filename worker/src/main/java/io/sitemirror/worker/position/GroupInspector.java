@@ -69,7 +69,7 @@ final class GroupInspector {
             if (origin.site().equals(target)) {
                 addEmptyRewoundRanges(position, targetName, summary);
             }
-            if (subscription.isReadHere(position.partition.topic())) {
+            if (subscription.isReadAtAnySite(position)) {
                 addFormerTopicEnd(position, targetName, true, summary);
                 if (hasUnreadLostTail(position, summary)) {
                     summary.addUnreadLostTailTopics(targetName);

@@ -73,6 +73,12 @@ final class SubscriptionInspector {
         return !movedAway && (wasSubscribed(topic) || (lastSubscription.isEmpty() && currentTopics.contains(topic)));
     }
 
+    /** Like {@link #isReadHere}, but also true if the group last committed the position at another site. */
+    boolean isReadAtAnySite(PositionState position) {
+        return isReadHere(position.partition.topic())
+                || (!position.getSource().equals(scope.site()) && isCommit(position.findVersion(position.getSource())));
+    }
+
     /** Returns the origins of an input that the local topology lacks. Brokers refuse to extend a topology. */
     static List<String> listOriginsOutsideTopology(MirrorScope scope, GroupState group) {
         Collection<String> inputTopics = getTopologyTopics(group);

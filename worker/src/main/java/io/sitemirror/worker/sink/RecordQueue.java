@@ -539,7 +539,8 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
         RecordFingerprint record = hasRecord
                 ? RecordFingerprint.of(position.topicId(), block.records().get(headRecordIndex))
                 : null;
-        return new Gap(position, null, new CopyRequest.Successor(leaderEpoch, record), null);
+        long offset = record == null ? Math.max(0, block.nextPosition().offset() - 1) : record.coordinates().offset();
+        return new Gap(position, null, new CopyRequest.Successor(leaderEpoch, offset, record), null);
     }
 
     /**

@@ -53,6 +53,7 @@ final class CopyReader implements LogCursor, LogListener {
     private final Scheduler scheduler;
     private final LogReader reader;
     private final TopicIdPartition copy;
+    private final boolean compacted;
     private final CopyRequest request;
     private final Listener listener;
     private final Cancellable watch;
@@ -79,11 +80,13 @@ final class CopyReader implements LogCursor, LogListener {
             LogReader reader,
             CopyStates states,
             TopicIdPartition copy,
+            boolean compacted,
             CopyRequest request,
             Listener listener) {
         this.scheduler = scheduler;
         this.reader = reader;
         this.copy = copy;
+        this.compacted = compacted;
         this.request = request;
         this.listener = listener;
         watch = states.watchCopy(copy, scheduler, this::onState);
@@ -209,7 +212,7 @@ final class CopyReader implements LogCursor, LogListener {
 
     private void startScan(OffsetMap map, Segment segment, long startOffset) {
         seek = null;
-        scan = new CopyScan(request, map, segment, startOffset);
+        scan = new CopyScan(request, compacted, map, segment, startOffset);
         openCursor(startOffset);
         onState(requireNonNull(state));
     }

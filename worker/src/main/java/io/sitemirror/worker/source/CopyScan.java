@@ -35,6 +35,7 @@ final class CopyScan {
     }
 
     private final CopyRequest request;
+    private final boolean compacted;
     private final Segment segment;
     private final CopiedBatchFilter filter;
     private OffsetMap map;
@@ -52,8 +53,9 @@ final class CopyScan {
     private int leaderEpoch;
     private long nextOriginOffset;
 
-    CopyScan(CopyRequest request, OffsetMap map, Segment segment, long startOffset) {
+    CopyScan(CopyRequest request, boolean compacted, OffsetMap map, Segment segment, long startOffset) {
         this.request = request;
+        this.compacted = compacted;
         this.map = map;
         this.segment = segment;
         filter = new CopiedBatchFilter(() -> this.map);
@@ -197,10 +199,22 @@ final class CopyScan {
             return Status.REFUSED;
         }
         CopyRequest.Successor successor = request.originSuccessor();
-        if (successor != null && !successor.replacesRecord(RecordFingerprint.of(header, record))) {
+        if (successor != null && !isLostAtOrigin(RecordFingerprint.of(header, record), successor)) {
             return Status.SAME_AS_ORIGIN;
         }
         return isNextRecord(record, header) ? Status.SERVING : Status.REFUSED;
+    }
+
+    /** A record that the origin has merely compacted is not served, because its tombstone may be gone too. */
+    private boolean isLostAtOrigin(RecordFingerprint candidate, CopyRequest.Successor successor) {
+        if (!successor.lacksRecord(candidate)) {
+            return false;
+        }
+        if (!compacted || candidate.coordinates().offset() >= successor.offset() || !isInLastSegment()) {
+            return true;
+        }
+        OriginPosition epochEnd = map.findCopiedEpochEnd(successor.leaderEpoch() - 1, segment.copyOffset());
+        return epochEnd != null && epochEnd.offset() > successor.offset();
     }
 
     private boolean continuesTarget() {

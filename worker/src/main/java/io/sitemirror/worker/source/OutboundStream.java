@@ -229,7 +229,7 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
                     new GuardedLogReader(context.reader(), boundary),
                     context.copies(),
                     new TopicIdPartition(copyTopicId, partition.topicPartition()),
-                    request,
+                    copy.origin().isCompacted(), request,
                     this);
             pendingOpen = copyReader;
         }

@@ -71,9 +71,9 @@ class FailoverEvidenceTest extends PositionScenario {
     }
 
     @ParameterizedTest
-    @CsvSource({"400, true", "900, false"})
-    void targetNeedsAllUnreadRecordsOfARecreatedTopic(long targetEndOffset, boolean skips) {
-        runReader(east, 400);
+    @CsvSource({"east, 400, true", "east, 900, false", "north, 400, true", "north, 900, false"})
+    void targetNeedsAllUnreadRecordsOfARecreatedTopic(String source, long targetEndOffset, boolean skips) {
+        runReader(source.equals("east") ? east : north, 400);
         Uuid topicId = new Uuid(7, 7);
         for (SimulatedSite site : List.of(east, harbor)) {
             RemoteTopic copy = site.catalog.get().remoteTopics().get("north.orders");
@@ -109,6 +109,16 @@ class FailoverEvidenceTest extends PositionScenario {
                 List.of(new OriginGap(new OriginPosition(topicId, 0, 900), new OriginPosition(topicId, 0, 500)));
 
         assertThat(runFailover(north, null).state()).isEqualTo(expected);
+        assertThat(runFailover(harbor, null).state()).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"400, WOULD_SKIP", "900, READY"})
+    void lostTailAtAThirdSiteCountsAlthoughTheGroupNeverRanThere(long position, State expected) {
+        runReader(north, position);
+        Uuid topicId = east.catalog.get().remoteTopics().get("north.orders").origin().topicId();
+        east.copyGaps = List.of(new OriginGap(new OriginPosition(topicId, 0, 900), new OriginPosition(topicId, 0, 500)));
+
         assertThat(runFailover(harbor, null).state()).isEqualTo(expected);
     }
 

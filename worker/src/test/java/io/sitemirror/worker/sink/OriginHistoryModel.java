@@ -91,6 +91,21 @@ final class OriginHistoryModel {
         } else {
             log.truncate(endOffset);
         }
+        endHistoryAt(endOffset);
+    }
+
+    void loseTailWithoutNewEpoch(long endOffset) {
+        getOriginLog().restoreSnapshot(endOffset);
+        endHistoryAt(endOffset);
+    }
+
+    /** Excludes a record that another application wrote to the copy at {@code site} from the checks. */
+    void ignoreCopyOffset(ThreeSiteFixture.Site site, long offset) {
+        site.getLog(partition).compact(record -> record.offset() == offset);
+        copiesBySite.remove(site.name);
+    }
+
+    private void endHistoryAt(long endOffset) {
         history.removeIf(number -> records.get(number).coordinates().offset() >= endOffset);
         stableOffsets.tailSet(endOffset, false).clear();
     }

@@ -1,5 +1,12 @@
 package io.sitemirror.worker.sink;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.sitemirror.worker.feed.PayloadWriter;
+import io.sitemirror.worker.link.ConnectionHandler;
+import io.sitemirror.worker.link.Service;
+import io.sitemirror.worker.proto.FeedEvent;
+
 import io.sitemirror.worker.config.HostPort;
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.coordination.SiteAssignment;
@@ -46,7 +53,6 @@ final class ThreeSiteFixture implements AutoCloseable {
 
     final ManualScheduler simulation = new ManualScheduler();
     final SimulatedNetwork network = new SimulatedNetwork(simulation);
-    final ObservableValue<MirrorConfig> config = new ObservableValue<>(CONFIG);
     final Site north;
     final Site east;
     final Site harbor;
@@ -110,16 +116,15 @@ final class ThreeSiteFixture implements AutoCloseable {
         getSites().forEach(site -> IntStream.range(0, site.workers.length).forEach(site::killWorker));
     }
 
-    record Worker(SimulatedProcess process, StaticMembership membership, LinkFeed feed, SourceServer server, SinkTask sink) {}
+    record Worker(SimulatedProcess process, StaticMembership membership, Transport transport, LinkFeed feed, SourceServer server, SinkTask sink) {}
 
     final class Site {
         final String name;
         final SimulatedCluster cluster = new SimulatedCluster(simulation, random);
         final ObservableValue<TopicCatalog> catalog = new ObservableValue<>(TopicCatalog.NOT_LOADED);
+        final ObservableValue<MirrorConfig> config = new ObservableValue<>(CONFIG);
         final ProblemRegistry problems = new ProblemRegistry();
         final Worker[] workers;
-        UnaryOperator<Transport> transportDecorator = UnaryOperator.identity();
-        UnaryOperator<LogReader> sourceReaderDecorator = UnaryOperator.identity();
         private int generation;
 
         Site(String name) {
@@ -164,10 +169,37 @@ final class ThreeSiteFixture implements AutoCloseable {
             workers[index].membership().getAssignments().set(Map.copyOf(assignments));
         }
 
+        /** Restarts the workers after the loss of all topics except the copy. */
+        void restartWithoutOffsetSyncs() {
+            IntStream.range(0, workers.length).forEach(this::killWorker);
+            advanceMillis(100);
+            cluster.getPartitions().stream().map(TopicPartition::topic).filter(topic -> !topic.equals(COPY)).distinct().forEach(cluster::deleteTopic);
+            IntStream.range(0, workers.length).forEach(this::startWorker);
+            assignShards(0, 1);
+        }
+
+        /** Answers new data-lane connections only with heartbeats, which announce no copies, as 023d4171 does. */
+        void serveAsEarlierRelease() {
+            for (Worker worker : workers) {
+                worker.transport().listen(Service.RECORDS, worker.process(), connection -> new ConnectionHandler() {
+                    @Override
+                    public void onMessage(ByteBuf request) {
+                        PayloadWriter writer = new PayloadWriter();
+                        writer.writeEvent(FeedEvent.newBuilder().setHeartbeat(FeedEvent.Heartbeat.getDefaultInstance()).build());
+                        ByteBuf payload = writer.getPayload();
+                        connection.send(Unpooled.buffer().writeInt(payload.readableBytes()).writeBytes(payload));
+                    }
+
+                    @Override
+                    public void onClose(Throwable cause) {}
+                });
+            }
+        }
+
         private void startWorker(int index) {
             SimulatedProcess process = new SimulatedProcess(simulation, Duration.ofMillis(random.nextInt(-200, 200)));
             StaticMembership membership = new StaticMembership(name, WorkerInfo.create(new HostPort(name, 7400 + index), random.nextLong()));
-            Transport transport = transportDecorator.apply(network.addWorker(name, membership.getSelf().address(), process));
+            Transport transport = network.addWorker(name, membership.getSelf().address(), process);
             CopyStates copies = new CopyStates(process);
             LinkFeed feed = LinkFeed.start(name, process, transport, membership.getAssignments(), problems);
             SourceServer server = SourceServer.start(
@@ -175,7 +207,7 @@ final class ThreeSiteFixture implements AutoCloseable {
                             name,
                             process,
                             process,
-                            sourceReaderDecorator.apply(cluster.createLogReader(process)),
+                            cluster.createLogReader(process),
                             copies,
                             config,
                             catalog,
@@ -199,7 +231,7 @@ final class ThreeSiteFixture implements AutoCloseable {
                         problems);
                 sink = new SinkTask(name, context, config, catalog);
             }
-            workers[index] = new Worker(process, membership, feed, server, sink);
+            workers[index] = new Worker(process, membership, transport, feed, server, sink);
         }
 
         /** Also frees the worker's native zstd contexts. Its sink is not closed, so it stores no final offset map. */

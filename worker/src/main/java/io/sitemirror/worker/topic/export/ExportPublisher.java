@@ -32,7 +32,11 @@ public final class ExportPublisher {
     private @Nullable Function<String, SiteExports> exportsByTarget;
 
     public ExportPublisher(Transport transport, Executor executor) {
-        transport.listen(Service.TOPICS, executor, Subscriber::new);
+        this(transport, Service.TOPICS, executor);
+    }
+
+    ExportPublisher(Transport transport, Service service, Executor executor) {
+        transport.listen(service, executor, Subscriber::new);
     }
 
     /** Sends each subscriber the result of {@code newExportsByTarget} for its site, or nothing if it is null. */

@@ -12,15 +12,21 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** While this worker is the leader, subscribes to the exports of each other site's leader. */
 public final class ExportSubscriptions {
-    private record Subscription(WorkerInfo leader, Connection connection) {}
+    private record Subscription(WorkerInfo leader, ReconnectingConnection connection) {}
 
     private final Map<String, Subscription> subscriptions = new HashMap<>();
     private final Map<String, SiteExports> exports = new ConcurrentHashMap<>();
     private final Transport transport;
+    private final Service service;
     private final Scheduler scheduler;
     private final Runnable onChange;
 
     public ExportSubscriptions(Transport transport, Scheduler scheduler, Runnable onChange) {
+        this(transport, Service.TOPICS, scheduler, onChange);
+    }
+
+    ExportSubscriptions(Transport transport, Service service, Scheduler scheduler, Runnable onChange) {
+        this.service = service;
         this.transport = transport;
         this.scheduler = scheduler;
         this.onChange = onChange;
@@ -29,6 +35,17 @@ public final class ExportSubscriptions {
     /** Returns the last received exports by site. Thread-safe. */
     public Map<String, SiteExports> getExports() {
         return Map.copyOf(exports);
+    }
+
+    /** Returns the leaders that are connected and have sent a list, by site. */
+    Map<String, WorkerInfo> getConnectedLeaders() {
+        Map<String, WorkerInfo> leaders = new HashMap<>();
+        subscriptions.forEach((site, subscription) -> {
+            if (subscription.connection().isOpen() && exports.containsKey(site)) {
+                leaders.put(site, subscription.leader());
+            }
+        });
+        return leaders;
     }
 
     /** Subscribes to exactly the workers in {@code leaders}, which is keyed by site. */
@@ -49,7 +66,7 @@ public final class ExportSubscriptions {
                                 scheduler,
                                 site,
                                 leader::address,
-                                Service.TOPICS,
+                                service,
                                 new ExportReceiver(site, siteExports -> {
                                     exports.put(site, siteExports);
                                     onChange.run();

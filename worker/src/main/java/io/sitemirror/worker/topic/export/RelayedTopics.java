@@ -1,0 +1,112 @@
+package io.sitemirror.worker.topic.export;
+
+import io.sitemirror.client.OriginPartition;
+import io.sitemirror.worker.config.MirrorConfig;
+import io.sitemirror.worker.coordination.WorkerInfo;
+import io.sitemirror.worker.link.Service;
+import io.sitemirror.worker.link.Transport;
+import io.sitemirror.worker.runtime.Scheduler;
+import io.sitemirror.worker.topic.AclPolicy;
+import io.sitemirror.worker.topic.OriginTopic;
+import io.sitemirror.worker.topic.RemoteTopic;
+import io.sitemirror.worker.topic.TopicCatalog;
+import io.sitemirror.worker.topic.TopicNames;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/**
+ * Lets a leader learn the topics of an origin that it cannot reach from the copies at other sites. The lists use the
+ * protocol of the exports, with the names of the copies, and are requested only while an origin is unreachable.
+ */
+public final class RelayedTopics {
+    private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
+
+    /** The end of an outage reconnects the sites one after the other. */
+    private static final int MIN_UNREACHABLE_CHECK_COUNT = 2;
+
+    /**
+     * An origin topic that {@code peer} copies.
+     *
+     * @param unrestricted whether the peer has admitted the copy although every client of its cluster may read it
+     */
+    public record RelayedTopic(OriginTopic origin, String peer, boolean unrestricted) {}
+
+    private final Map<String, Integer> unreachableCheckCounts = new HashMap<>();
+    private final String site;
+    private final Supplier<MirrorConfig> config;
+    private final ExportSubscriptions origins;
+    private final ExportPublisher publisher;
+    private final ExportSubscriptions peers;
+    private volatile Set<String> unreachableOrigins = Set.of();
+
+    /** Any thread may call the constructor. {@code origins} and {@code onChange} belong to {@code scheduler}. */
+    public RelayedTopics(
+            String site,
+            Supplier<MirrorConfig> config,
+            Transport transport,
+            Scheduler scheduler,
+            ExportSubscriptions origins,
+            Runnable onChange) {
+        this.site = site;
+        this.config = config;
+        this.origins = origins;
+        publisher = new ExportPublisher(transport, Service.COPIED_TOPICS, scheduler);
+        peers = new ExportSubscriptions(transport, Service.COPIED_TOPICS, scheduler, onChange);
+        scheduler.execute(() -> scheduler.scheduleRepeatedly(CHECK_INTERVAL, this::updateSubscriptions));
+    }
+
+    /** Offers each site the copies in {@code catalog} that the configuration also copies to it. */
+    public void publishCopies(TopicCatalog catalog, AclPolicy localPolicy) {
+        MirrorConfig current = config.get();
+        publisher.publishExports(target -> {
+            Map<String, OriginTopic> topics = new HashMap<>();
+            for (RemoteTopic copy : catalog.remoteTopics().values()) {
+                OriginTopic origin = copy.origin();
+                if (copy.exported() && !copy.aclsMissing() && !origin.site().equals(target) && TopicNames.isCopiedTo(current, target, origin)) {
+                    topics.put(copy.name(), new OriginTopic(site, copy.name(), origin.topicId(), origin.partitionCount(), origin.configs()));
+                }
+            }
+            return SiteExports.createTopicList(topics, localPolicy);
+        });
+    }
+
+    /** Returns the topics of the unreachable origins, once for each peer that copies them. Thread-safe. */
+    public List<RelayedTopic> listTopics() {
+        Set<String> originSites = unreachableOrigins;
+        List<RelayedTopic> topics = new ArrayList<>();
+        peers.getExports().forEach((peer, copies) -> copies.topics().forEach((name, copy) -> {
+            for (String originSite : originSites) {
+                String prefix = OriginPartition.getRemoteTopicName(originSite, "");
+                if (name.startsWith(prefix) && name.length() > prefix.length()) {
+                    OriginTopic origin = new OriginTopic(originSite, name.substring(prefix.length()), copy.topicId(), copy.partitionCount(), copy.configs());
+                    topics.add(new RelayedTopic(origin, peer, copies.aclPolicy() == AclPolicy.NO_AUTHORIZER));
+                }
+            }
+        }));
+        return topics;
+    }
+
+    /** Ends the subscriptions. {@code origins} must have ended its own. */
+    public void close() {
+        peers.setLeaders(Map.of());
+    }
+
+    private void updateSubscriptions() {
+        Map<String, WorkerInfo> connectedLeaders = origins.getConnectedLeaders();
+        Set<String> otherSites = new HashSet<>(connectedLeaders.isEmpty() ? List.of() : config.get().getOtherSites(site));
+        otherSites.removeAll(connectedLeaders.keySet());
+        unreachableCheckCounts.keySet().retainAll(otherSites);
+        otherSites.removeIf(origin -> unreachableCheckCounts.merge(origin, 1, Integer::sum) <= MIN_UNREACHABLE_CHECK_COUNT);
+        unreachableOrigins = Set.copyOf(otherSites);
+        // Release 023d4171 reports no policy, and would reject the connection.
+        Map<String, SiteExports> exports = origins.getExports();
+        connectedLeaders.keySet().removeIf(peer -> exports.getOrDefault(peer, SiteExports.EMPTY).aclPolicy() == AclPolicy.UNKNOWN);
+        peers.setLeaders(otherSites.isEmpty() ? Map.of() : connectedLeaders);
+    }
+}

@@ -1,0 +1,337 @@
+package io.sitemirror.worker.sink;
+
+import io.sitemirror.client.OriginPartition;
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.feed.CopyListener;
+import io.sitemirror.worker.feed.CopyRequest;
+import io.sitemirror.worker.feed.RecordBlock;
+import io.sitemirror.worker.kafka.fetch.LogRecord;
+import io.sitemirror.worker.sink.status.PartitionProblems;
+import io.sitemirror.worker.status.FlowStatus;
+import io.sitemirror.worker.status.Problem;
+import io.sitemirror.worker.testing.SimulatedLog;
+import io.sitemirror.worker.testing.TestConfigs;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** Harbor copies North's records from East. {@link SurvivorSimulationTest} combines these cases with faults. */
+class PeerCopyTest {
+    private final ThreeSiteFixture sites = new ThreeSiteFixture(new Random(1), 1, "compact,delete");
+    private final OriginHistoryModel partition = new OriginHistoryModel(sites, 0);
+
+    @BeforeEach
+    void copyFirstRecords() {
+        partition.appendRecords(5);
+        sites.advanceMillis(5_000);
+        assertHarborHas(5);
+    }
+
+    @AfterEach
+    void checkCopies() {
+        partition.checkCopy(sites.east, false);
+        partition.checkCopy(sites.harbor, false);
+        sites.close();
+    }
+
+    @Test
+    void startsWithinTenSecondsOfTheOriginsFailure() {
+        sites.network.setRate("north", "harbor", 10);
+        partition.appendRecords(20);
+        sites.advanceMillis(200);
+        sites.isolate(sites.north);
+        sites.advanceMillis(10_000);
+
+        assertHarborHas(25);
+    }
+
+    @Test
+    void namesThePeerWhileItsCopyIsLonger() {
+        sites.network.setRate("east", "harbor", 500);
+        lagHarbor(() -> IntStream.range(0, 3_000).forEach(index -> partition.appendRecords(1)));
+        loseNorth(0);
+        for (int stepCount = 0; stepCount < 100 && partition.getCopiedNumbers(sites.harbor).size() == 5; stepCount++) {
+            sites.advanceMillis(100);
+        }
+        sites.advanceMillis(500);
+        assertThat(sites.harbor.problems.getProblems())
+                .filteredOn(problem -> problem.kind().equals(LongerCopyReporter.LONGER_COPY_AT_PEER))
+                .singleElement()
+                .returns("north at east", Problem::subject);
+        assertThat(sites.east.getProblemKinds()).doesNotContain(LongerCopyReporter.LONGER_COPY_AT_PEER);
+
+        sites.advanceMillis(60_000);
+        assertHarborHas(3_005);
+        assertThat(sites.harbor.getProblemKinds()).doesNotContain(LongerCopyReporter.LONGER_COPY_AT_PEER);
+    }
+
+    @Test
+    void followsThePeerAroundADeadPathAndReportsItsLag() {
+        sites.cut(sites.north, sites.harbor);
+        sites.advanceMillis(10_000);
+        partition.appendTransaction(3, true);
+        sites.advanceMillis(500);
+        assertHarborHas(8);
+        sites.advanceMillis(5_000);
+        assertThat(getHarborLagMs()).isLessThan(1_500);
+
+        sites.cut(sites.north, sites.east);
+        sites.advanceMillis(20_000);
+        assertThat(getHarborLagMs()).as("lag while no site reaches the origin").isGreaterThan(19_000);
+    }
+
+    @Test
+    void returnsToTheOriginAsSoonAsItIsConnected() {
+        sites.cut(sites.north, sites.harbor);
+        sites.advanceMillis(10_000);
+        sites.heal(sites.north, sites.harbor);
+        sites.advanceMillis(500);
+        sites.cut(sites.east, sites.harbor);
+        partition.appendRecords(1);
+        sites.advanceMillis(200);
+
+        assertHarborHas(6);
+    }
+
+    @Test
+    void asksThePeerWhileTheOriginsWorkersCannotReadThePartition() {
+        lagHarbor(() -> partition.appendRecords(20));
+        partition.getOriginLog().setHealth(SimulatedLog.Health.LEADERLESS);
+        sites.network.healAll();
+        sites.advanceMillis(10_000);
+
+        assertHarborHas(25);
+    }
+
+    @Test
+    void getsALostTailOfAPartitionWithoutFurtherWrites() {
+        lagHarbor(() -> IntStream.range(0, 20).forEach(index -> partition.appendRecords(1)));
+        partition.loseTail(10, false);
+        sites.network.healAll();
+        sites.advanceMillis(10_000);
+
+        assertHarborHas(25);
+    }
+
+    @Test
+    void getsNoLostTailTwiceAfterReturningToTheDivergence() {
+        IntStream.range(0, 20).forEach(index -> partition.appendRecords(1));
+        sites.advanceMillis(1_000);
+        partition.loseTail(10, false);
+        sites.advanceMillis(5_000);
+        lagHarbor(() -> partition.appendRecords(3));
+        loseNorth(10_000);
+
+        assertHarborHas(28);
+    }
+
+    @Test
+    void reportsNoLossThatAPeerHasFilled() {
+        lagHarbor(() -> partition.appendRecords(20));
+        partition.deleteRecordsBefore(25);
+        sites.network.healAll();
+        sites.advanceMillis(2_000);
+
+        assertHarborHas(25);
+        assertThat(sites.harbor.getProblemKinds()).doesNotContain("offsets_deleted");
+    }
+
+    @Test
+    void stopsAtAHoleThatThePeersCleanerHasMade() {
+        lagHarbor(() -> IntStream.range(0, 20).forEach(index -> partition.appendRecords(1)));
+        var unused = partition.getCopiedNumbers(sites.east);
+        sites.east.getLog(0).compact(record -> SinkFixture.decodeHeader(record).offset() == 12);
+        loseNorth(10_000);
+        assertHarborHas(12);
+        assertThat(sites.harbor.getProblemKinds()).contains(LongerCopyReporter.LONGER_COPY_AT_PEER);
+
+        sites.network.healAll();
+        sites.advanceMillis(3_000);
+        assertHarborHas(25);
+        assertThat(sites.harbor.getProblemKinds()).doesNotContain(LongerCopyReporter.LONGER_COPY_AT_PEER);
+    }
+
+    /** Without its stored map, East has only its headers, which show the same for a loss and for an aborted transaction. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void leavesALossOfThePeerToTheOriginsReport(boolean mapIsRebuilt) {
+        lagHarbor(() -> partition.appendRecords(5));
+        sites.isolate(sites.east);
+        sites.advanceMillis(4_000);
+        partition.appendRecords(5);
+        partition.appendRecords(5);
+        partition.deleteRecordsBefore(15);
+        sites.heal(sites.north, sites.east);
+        sites.advanceMillis(6_000);
+        assertThat(partition.getCopiedNumbers(sites.east)).hasSize(15);
+        if (mapIsRebuilt) {
+            sites.east.restartWithoutOffsetSyncs();
+        }
+        loseNorth(20_000);
+        assertHarborHas(10);
+
+        sites.network.healAll();
+        sites.advanceMillis(3_000);
+        assertThat(partition.getCopiedNumbers(sites.harbor)).hasSize(15);
+        assertThat(sites.harbor.getProblemKinds()).contains("offsets_deleted");
+    }
+
+    /** A tombstone for such a record may be gone at both sites, so that its key would return for good. */
+    @Test
+    void getsNoRecordsThatTheOriginHasMerelyCompacted() {
+        lagHarbor(() -> {
+            partition.appendRecords(20);
+            partition.getOriginLog().electLeader();
+            partition.appendRecords(12);
+        });
+        partition.compactOrigin();
+        sites.network.healAll();
+        sites.advanceMillis(5_000);
+
+        assertThat(partition.getCopiedNumbers(sites.harbor)).filteredOn(number -> number >= 5).isEqualTo(partition.getOriginNumbers());
+    }
+
+    @Test
+    void skipsRecordsThatAnotherApplicationWroteToThePeersCopy() {
+        lagHarbor(() -> {
+            partition.appendRecords(5);
+            sites.advanceMillis(1_000);
+            SimulatedLog copy = sites.east.getLog(0);
+            List<LogRecord> records = copy.getRecordHistory();
+            copy.appendRecords(records.subList(0, 1));
+            partition.appendTransaction(2, false);
+            partition.appendRecords(5);
+        });
+        loseNorth(10_000);
+
+        assertHarborHas(15);
+        partition.ignoreCopyOffset(sites.east, 11);
+    }
+
+    @Test
+    void refusesACopyOfAnotherHistoryWithTheSameCoordinates() {
+        sites.isolate(sites.east);
+        partition.appendRecords(5);
+        sites.advanceMillis(4_000);
+        sites.isolate(sites.harbor);
+        sites.advanceMillis(4_000);
+        partition.loseTailWithoutNewEpoch(5);
+        partition.appendRecords(20);
+        sites.heal(sites.north, sites.east);
+        sites.advanceMillis(6_000);
+        loseNorth(10_000);
+
+        assertHarborHas(10);
+    }
+
+    @Test
+    void servesNoSiteOutsideTheFlows() {
+        lagHarbor(() -> partition.appendRecords(20));
+        sites.east.config.set(TestConfigs.createThreeSites("flows: [{from: north, to: east}, {from: east, to: harbor}]"));
+        loseNorth(10_000);
+
+        assertHarborHas(5);
+    }
+
+    @Test
+    void servesNoCopyToItsOrigin() {
+        List<CopyListener.End> ends = new ArrayList<>();
+        OriginPosition start = new OriginPosition(partition.getOriginLog().getTopicId(), -1, 0);
+        sites.north.workers[0]
+                .feed()
+                .createPeerFeed(sites.north.config::get)
+                .subscribe("east", new OriginPartition("north", ThreeSiteFixture.TOPIC, 0), new CopyRequest(start, null, -1, null, true), new CopyListener() {
+                    @Override
+                    public void onFound() {
+                        throw new AssertionError("East has accepted a subscription of the origin");
+                    }
+
+                    @Override
+                    public void onBlock(RecordBlock block) {
+                        throw new AssertionError("East has sent records to their origin");
+                    }
+
+                    @Override
+                    public void onEnd(End end) {
+                        ends.add(end);
+                    }
+                });
+        sites.advanceMillis(1_000);
+
+        assertThat(ends).containsExactly(CopyListener.End.COMPLETE);
+    }
+
+    @Test
+    void reportsAFormerTopicThatAnUnreachablePeerMayHoldMoreOf() {
+        lagHarbor(() -> partition.appendRecords(20));
+        sites.createOriginTopic();
+        partition.startNewTopic();
+        partition.appendRecords(1);
+        sites.harbor.receiveTopicList();
+        sites.heal(sites.north, sites.harbor);
+        sites.advanceMillis(5_000);
+
+        assertThat(partition.getCopiedNumbers(sites.harbor)).containsExactly(0, 1, 2, 3, 4, 25);
+        assertThat(sites.harbor.getProblemKinds()).contains(PartitionProblems.FORMER_TOPIC_UNFINISHED);
+    }
+
+    @Test
+    void passesANewLeaderEpochAfterATimeoutIfAConnectedPeerDoesNotAnswer() {
+        IntStream.range(0, 2).forEach(index -> sites.east.workers[index].sink().close());
+        partition.getOriginLog().electLeader();
+        partition.appendRecords(1);
+        sites.advanceMillis(14_000);
+        assertHarborHas(5);
+
+        sites.advanceMillis(3_000);
+        assertHarborHas(6);
+    }
+
+    @Test
+    void isNotDelayedByAPeerThatIgnoresSubscriptionsToCopies() {
+        sites.east.workers[0].server().close();
+        sites.east.workers[1].server().close();
+        sites.advanceMillis(0);
+        sites.east.serveAsEarlierRelease();
+        sites.advanceMillis(1_000);
+        partition.getOriginLog().electLeader();
+        partition.appendRecords(1);
+        sites.advanceMillis(700);
+
+        assertHarborHas(6);
+    }
+
+    /** Runs {@code writes} at North while only East receives them. */
+    private void lagHarbor(Runnable writes) {
+        sites.isolate(sites.harbor);
+        sites.advanceMillis(4_000);
+        writes.run();
+        sites.advanceMillis(5_000);
+    }
+
+    private void loseNorth(long durationMs) {
+        sites.isolate(sites.north);
+        sites.heal(sites.east, sites.harbor);
+        sites.advanceMillis(durationMs);
+    }
+
+    private long getHarborLagMs() {
+        return Arrays.stream(sites.harbor.workers)
+                .flatMap(worker -> worker.sink().getStatus().stream())
+                .mapToLong(FlowStatus::lagMs)
+                .max()
+                .orElseThrow();
+    }
+
+    private void assertHarborHas(int recordCount) {
+        assertThat(partition.getCopiedNumbers(sites.harbor)).isEqualTo(IntStream.range(0, recordCount).boxed().toList());
+    }
+}
