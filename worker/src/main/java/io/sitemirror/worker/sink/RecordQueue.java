@@ -296,10 +296,10 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
     OriginPosition findQueuedEnd() {
         OriginPosition end = null;
         for (Entry entry : entries) {
-            if (!(entry instanceof Records records)) {
+            if (entry instanceof Discontinuity) {
                 break;
             }
-            end = records.block().nextPosition();
+            end = entry instanceof Records records ? records.block().nextPosition() : end;
         }
         return end;
     }

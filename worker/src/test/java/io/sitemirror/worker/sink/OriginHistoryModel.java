@@ -1,5 +1,8 @@
 package io.sitemirror.worker.sink;
 
+import io.sitemirror.worker.offsetsync.store.SyncTopic;
+import java.util.Optional;
+
 import io.sitemirror.worker.sink.status.PartitionProblems;
 
 import io.sitemirror.client.OriginHeader;
@@ -35,13 +38,15 @@ final class OriginHistoryModel {
 
     private record Committed(int parent, OriginHeader coordinates, int key) {}
 
+    private record Snapshot(int leaderEpoch, long historiesEndOffset) {}
+
     private final List<Committed> records = new ArrayList<>();
 
     /** The numbers of the origin's current history, including those that retention or compaction has removed. */
     private final List<Integer> history = new ArrayList<>();
 
-    /** The offsets at which no transaction is open. */
-    private final NavigableSet<Long> stableOffsets = new TreeSet<>(Set.of(0L));
+    /** The offsets at which no transaction is open, with the state that a backup at that offset has. */
+    private final NavigableMap<Long, Snapshot> stableOffsets = new TreeMap<>(Map.of(0L, new Snapshot(0, 0)));
 
     private final Set<Integer> deletedNumbers = new HashSet<>();
     private final Set<Integer> compactedNumbers = new HashSet<>();
@@ -73,21 +78,23 @@ final class OriginHistoryModel {
 
     void appendRecords(int count) {
         getOriginLog().appendRecords(createRecords(count));
-        stableOffsets.add(getOriginLog().getEndOffset());
+        addSnapshot();
     }
 
     void appendTransaction(int count, boolean commit) {
         getOriginLog().appendTransactionalRecords(PRODUCER, commit ? createRecords(count) : Collections.nCopies(count, createRecord(ABORTED, 0)));
         getOriginLog().appendMarker(PRODUCER, commit);
-        stableOffsets.add(getOriginLog().getEndOffset());
+        addSnapshot();
     }
 
     /** Loses the origin's entries from about {@code offset} on. A restore also returns to the leader epoch at that offset. */
     void loseTail(long offset, boolean restore) {
         SimulatedLog log = getOriginLog();
-        long endOffset = stableOffsets.ceiling(Math.max(offset, log.getStartOffset()));
+        long endOffset = stableOffsets.ceilingKey(Math.max(offset, log.getStartOffset()));
         if (restore) {
-            log.restoreEarlierEpoch(endOffset);
+            Snapshot snapshot = stableOffsets.get(endOffset);
+log.restoreSnapshot(endOffset, snapshot.leaderEpoch() + 1);
+findHistoriesLog().ifPresent(histories -> histories.truncate(snapshot.historiesEndOffset()));
         } else {
             log.truncate(endOffset);
         }
@@ -105,13 +112,21 @@ final class OriginHistoryModel {
         copiesBySite.remove(site.name);
     }
 
+    private void addSnapshot() {
+        stableOffsets.put(getOriginLog().getEndOffset(), new Snapshot(getOriginLog().getLeaderEpoch(), findHistoriesLog().map(SimulatedLog::getEndOffset).orElse(0L)));
+    }
+
+    private Optional<SimulatedLog> findHistoriesLog() {
+        return Optional.ofNullable(sites.north.cluster.getLog(SyncTopic.HISTORIES));
+    }
+
     private void endHistoryAt(long endOffset) {
         history.removeIf(number -> records.get(number).coordinates().offset() >= endOffset);
-        stableOffsets.tailSet(endOffset, false).clear();
+        stableOffsets.tailMap(endOffset, false).clear();
     }
 
     void deleteRecordsBefore(long offset) {
-        long startOffset = stableOffsets.floor(offset);
+        long startOffset = stableOffsets.floorKey(offset);
         getOriginLog().deleteRecordsBefore(startOffset);
         history.stream().filter(number -> records.get(number).coordinates().offset() < startOffset).forEach(deletedNumbers::add);
     }
@@ -131,7 +146,7 @@ final class OriginHistoryModel {
     /** Follows the deletion or recreation of the origin topic. */
     void startNewTopic() {
         history.clear();
-        stableOffsets.tailSet(0L, false).clear();
+        stableOffsets.tailMap(0L, false).clear();
     }
 
     /** Returns every record that the copy at {@code site} has held, as a {@code read_uncommitted} consumer sees them. */

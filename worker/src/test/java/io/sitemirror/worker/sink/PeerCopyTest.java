@@ -25,7 +25,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 /** Harbor copies North's records from East. {@link SurvivorSimulationTest} combines these cases with faults. */
 class PeerCopyTest {
-    private final ThreeSiteFixture sites = new ThreeSiteFixture(new Random(1), 1, "compact,delete");
+    private final ThreeSiteFixture sites = new ThreeSiteFixture(new Random(1), 1, "compact,delete", true);
     private final OriginHistoryModel partition = new OriginHistoryModel(sites, 0);
 
     @BeforeEach

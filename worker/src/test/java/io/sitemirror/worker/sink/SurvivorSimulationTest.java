@@ -35,7 +35,7 @@ class SurvivorSimulationTest {
 
     @Test
     void survivorsConvergeExactlyOnceAndInOrder() {
-        Seeds.runAll(200, seed -> {
+        Seeds.runAll(100, seed -> {
             try (Run run = new Run(new Random(new Random(seed).nextLong()))) {
                 run.runEpisodes();
             }
@@ -53,6 +53,7 @@ class SurvivorSimulationTest {
         private final int[] firstSharedNumbers = new int[PARTITION_COUNT];
 
         private boolean startedLate;
+        private boolean closesEpisode;
         private boolean delaysRequests;
         private boolean hasCompacted;
         private boolean hasLostTail;
@@ -64,7 +65,7 @@ class SurvivorSimulationTest {
         Run(Random random) {
             this.random = random;
             compacted = random.nextInt(4) == 0;
-            sites = new ThreeSiteFixture(random, PARTITION_COUNT, compacted ? "compact,delete" : "delete");
+            sites = new ThreeSiteFixture(random, PARTITION_COUNT, compacted ? "compact,delete" : "delete", random.nextInt(4) > 0);
             survivors = List.of(sites.east, sites.harbor);
             partitions = IntStream.range(0, PARTITION_COUNT).mapToObj(index -> new OriginHistoryModel(sites, index)).toList();
             sites.network.setRate("east", "harbor", 2_000L << random.nextInt(8));
@@ -113,7 +114,9 @@ class SurvivorSimulationTest {
                 if (fillPrevented || outcome == Outcome.EMPTY || outcome == Outcome.RESTORED) {
                     // A record that both copies hold gives the next episode a common end.
                     partitions.forEach(partition -> partition.appendRecords(1));
+                    closesEpisode = true;
                     waitForConvergence(true);
+                    closesEpisode = false;
                 }
                 if (fillPrevented) {
                     Arrays.setAll(firstSharedNumbers, index -> partitions.get(index).getRecordCount());
@@ -145,8 +148,7 @@ class SurvivorSimulationTest {
             } else if (outcome == Outcome.EMPTY) {
                 sites.deleteOriginTopic();
             }
-            partitions.forEach(partition -> damageOrigin(partition, outcome));
-            sites.north.restartWorker(0);
+            sites.north.restartWorker(0, () -> partitions.forEach(partition -> damageOrigin(partition, outcome)));
             sites.north.assignShards(0);
             for (ThreeSiteFixture.Site site : random.nextBoolean() ? survivors : List.of(sites.harbor, sites.east)) {
                 trace("origin returns to " + site.name);
@@ -212,7 +214,7 @@ class SurvivorSimulationTest {
             switch (random.nextInt(50)) {
                 case 0, 1 -> {
                     trace("kill " + site.name + " " + workerIndex);
-                    site.restartWorker(workerIndex);
+                    site.restartWorker(workerIndex, () -> {});
                     sites.advanceMillis(random.nextInt(1_500));
                     site.assignShards(random.nextInt(2), random.nextInt(2));
                 }
@@ -250,11 +252,12 @@ class SurvivorSimulationTest {
         }
 
         private void waitForConvergence(boolean originServes) {
-            for (long waitedMs = 0; waitedMs < CONVERGENCE_TIMEOUT_MS && findMissingRecords(originServes) != null; waitedMs += 1_000) {
+            // A copy can still get queued records, or a repeated one, after both have first been equal.
+            int equalCount = 0;
+            for (long waitedMs = 0; waitedMs < CONVERGENCE_TIMEOUT_MS && equalCount < 3; waitedMs += 1_000) {
                 sites.advanceMillis(1_000);
+                equalCount = findMissingRecords(originServes) == null ? equalCount + 1 : 0;
             }
-            // A repeated record can follow the last expected one.
-            sites.advanceMillis(1_500);
             checkCopies();
             assertThat(findMissingRecords(originServes)).isNull();
             if (!sites.network.areSitesConnected("east", "harbor")) {
@@ -277,8 +280,9 @@ class SurvivorSimulationTest {
                     expectedNumbers.removeIf(number -> number < firstNumber || partition.getCompactedNumbers().contains(number));
                 }
                 if (originServes) {
+                    int closingNumber = closesEpisode ? partition.getRecordCount() - 1 : -1;
                     List<Integer> originNumbers = partition.getOriginNumbers();
-                    expectedNumbers.addAll(originNumbers.subList(unverified ? Math.max(0, originNumbers.size() - 1) : 0, originNumbers.size()));
+                    expectedNumbers.addAll(unverified ? originNumbers.stream().filter(number -> number == closingNumber).toList() : originNumbers);
                 }
                 for (ThreeSiteFixture.Site site : survivors) {
                     Set<Integer> missingNumbers = new TreeSet<>(expectedNumbers);

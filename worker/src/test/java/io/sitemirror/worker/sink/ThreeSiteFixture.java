@@ -1,5 +1,7 @@
 package io.sitemirror.worker.sink;
 
+import io.sitemirror.worker.offsetsync.OriginHistories;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.sitemirror.worker.feed.PayloadWriter;
@@ -60,8 +62,10 @@ final class ThreeSiteFixture implements AutoCloseable {
     private final Random random;
     private final int partitionCount;
     private final String cleanupPolicy;
+    private final boolean assignsHistoryIds;
 
-    ThreeSiteFixture(Random random, int partitionCount, String cleanupPolicy) {
+    ThreeSiteFixture(Random random, int partitionCount, String cleanupPolicy, boolean assignsHistoryIds) {
+this.assignsHistoryIds = assignsHistoryIds;
         this.random = random;
         this.partitionCount = partitionCount;
         this.cleanupPolicy = cleanupPolicy;
@@ -163,8 +167,10 @@ final class ThreeSiteFixture implements AutoCloseable {
         }
 
         /** Replaces a worker, which has no shards until {@link #assignShards}. */
-        void restartWorker(int index) {
+        void restartWorker(int index, Runnable whileStopped) {
             killWorker(index);
+            advanceMillis(10);
+            whileStopped.run();
             startWorker(index);
             workers[index].membership().getAssignments().set(Map.copyOf(assignments));
         }
@@ -200,6 +206,12 @@ final class ThreeSiteFixture implements AutoCloseable {
             SimulatedProcess process = new SimulatedProcess(simulation, Duration.ofMillis(random.nextInt(-200, 200)));
             StaticMembership membership = new StaticMembership(name, WorkerInfo.create(new HostPort(name, 7400 + index), random.nextLong()));
             Transport transport = network.addWorker(name, membership.getSelf().address(), process);
+            LogReader reader = cluster.createLogReader(process);
+            SimulatedOffsetSyncs syncs = new SimulatedOffsetSyncs(cluster, process, reader, catalog, problems);
+            if (assignsHistoryIds) {
+                syncs.histories.start();
+                syncs.histories.setLeaderCheck(() -> index == 0);
+            }
             CopyStates copies = new CopyStates(process);
             LinkFeed feed = LinkFeed.start(name, process, transport, membership.getAssignments(), problems);
             SourceServer server = SourceServer.start(
@@ -210,13 +222,10 @@ final class ThreeSiteFixture implements AutoCloseable {
                             cluster.createLogReader(process),
                             copies,
                             config,
-                            catalog,
-                            problems,
-                            () -> false),
+                            catalog, assignsHistoryIds ? syncs.histories : OriginHistories.NONE, problems, () -> false),
                     transport);
             SinkTask sink = null;
             if (!equals(north)) {
-                LogReader reader = cluster.createLogReader(process);
                 SinkContext context = new SinkContext(
                         process,
                         cluster.createProduceClient(process),
@@ -225,7 +234,7 @@ final class ThreeSiteFixture implements AutoCloseable {
                         feed,
                         feed.createPeerFeed(config::get),
                         copies,
-                        new SimulatedOffsetSyncs(cluster, process, reader, catalog, problems).recorder,
+                        syncs.recorder,
                         new IgnoredCopyRequirements(),
                         membership,
                         problems);

@@ -285,14 +285,6 @@ public final class SimulatedLog {
         truncationEpoch = reusedEpoch;
     }
 
-    /** Like {@link #truncate}, but continues with the leader epoch after that of the last retained entry, as a restarted snapshot does. */
-    public void restoreEarlierEpoch(long offset) {
-        truncate(offset);
-        epochStarts.remove(getLeaderEpoch());
-        epochStarts.put(epochStarts.isEmpty() ? 1 : getLeaderEpoch() + 1, endOffset);
-        truncationEpoch = getLeaderEpoch();
-    }
-
     /** Like {@link #truncate}, but continues with {@code leaderEpoch}, which may be lower than the current one. */
     public void restoreSnapshot(long offset, int leaderEpoch) {
         truncate(offset);
