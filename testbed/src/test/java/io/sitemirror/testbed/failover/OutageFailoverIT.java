@@ -122,16 +122,22 @@ class OutageFailoverIT extends NorthTopicFixture {
     }
 
     @Test
-    void laggingSurvivorGetsTheRecordsAndTheClampedPositionOfADarkOrigin() {
+    void laggingSurvivorGetsTheRecordsAndTheClampedPositionOfADarkOrigin() throws Exception {
         topic.awaitLog(HARBOR, LAST_VALUE);
         testbed.cutSite(HARBOR);
         topic.produceRecords(100);
         group.consumeAt(EAST, 0, 160);
         topic.awaitLog(EAST, 199);
 
-        testbed.cutSite(NORTH);
-        testbed.healSite(HARBOR);
+        try (MirroredTopic newTopic = new MirroredTopic(testbed, NORTH)) {
+            newTopic.produceRecords(10);
+            newTopic.awaitLog(EAST, 9);
 
+            testbed.cutSite(NORTH);
+            testbed.healSite(HARBOR);
+
+            assertThat(newTopic.awaitLog(HARBOR, 9)).hasSize(10);
+        }
         assertThat(topic.awaitLog(HARBOR, 199).values()).containsExactlyElementsOf(IntStream.range(0, 200).boxed().toList());
         group.awaitPosition(HARBOR, 160, 199);
     }

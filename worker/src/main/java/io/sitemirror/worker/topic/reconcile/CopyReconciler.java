@@ -1,5 +1,6 @@
 package io.sitemirror.worker.topic.reconcile;
 
+import io.sitemirror.worker.topic.export.RelayedTopics.RelayedTopic;
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.status.Problem;
@@ -68,10 +69,11 @@ final class CopyReconciler {
     }
 
     /** Runs one cycle. The stored origin topics stand in for a site that is absent from {@code exports}. */
-    void reconcileCopies(Map<String, SiteExports> exports, Function<OriginTopic, Optional<Problem>> findRefusal) {
+    void reconcileCopies(Map<String, SiteExports> exports, List<RelayedTopic> relayedTopics, Function<OriginTopic, Optional<Problem>> findRefusal) {
         context.store().synchronizeAdoptions();
         Map<String, ExpectedCopy> expectedCopies =
                 getExpectedCopies(context.store().getState(), exports);
+        relayedTopics.forEach(relayed -> addRelayedTopic(relayed, expectedCopies));
         Set<String> unprotectedNames = findUnprotectedCopies(expectedCopies, findRefusal);
         Set<String> deferredNames = new HashSet<>(adoptCopies(expectedCopies));
         deferredNames.addAll(unprotectedNames);
@@ -181,6 +183,33 @@ final class CopyReconciler {
                             copy.topic().exported() && !exports.containsKey(origin.site()) && isAccepted(origin)));
         }
         return expectedCopies;
+    }
+
+    /** A peer's list may be older than the local one, so it only adds topics and partitions. */
+    private void addRelayedTopic(RelayedTopic relayed, Map<String, ExpectedCopy> expectedCopies) {
+        OriginTopic origin = relayed.origin();
+        String name = OriginPartition.getRemoteTopicName(origin.site(), origin.name());
+        ExpectedCopy known = expectedCopies.get(name);
+        Copy stored = context.store().getState().getCopy(name);
+        if (!isAccepted(origin) || (stored != null && !stored.topic().exported())) {
+            return;
+        }
+        if (known != null) {
+            OriginTopic topic = known.origin();
+            if (topic.topicId().equals(origin.topicId())) {
+                int partitionCount = Math.max(topic.partitionCount(), origin.partitionCount());
+                expectedCopies.put(name, new ExpectedCopy(new OriginTopic(topic.site(), topic.name(), topic.topicId(), partitionCount, topic.configs()), true));
+            }
+        } else if (relayed.unrestricted() || context.config().get().replication().isAclExempt(origin.name())) {
+            expectedCopies.put(name, new ExpectedCopy(origin, true));
+        } else {
+            context.problems()
+                    .report(
+                            "copy_awaits_acls",
+                            name,
+                            "Site " + relayed.peer() + " has this copy, but none is created at site " + context.site() + ", because the ACLs of site " + origin.site() + " are unknown.",
+                            "Restore site " + origin.site() + ", or give the copy its ACLs and list the topic in replication.acl-exempt-topics.");
+        }
     }
 
     private boolean isAccepted(OriginTopic origin) {

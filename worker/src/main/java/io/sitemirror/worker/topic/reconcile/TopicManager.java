@@ -1,5 +1,7 @@
 package io.sitemirror.worker.topic.reconcile;
 
+import io.sitemirror.worker.topic.export.RelayedTopics;
+
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.coordination.Membership;
 import io.sitemirror.worker.coordination.SiteAssignment;
@@ -61,6 +63,7 @@ public final class TopicManager implements AutoCloseable {
     private final KafkaEventLoop eventLoop;
     private final ExportPublisher publisher;
     private final ExportSubscriptions subscriptions;
+    private final RelayedTopics relayedTopics;
     private final TopicDiscovery discovery;
     private final CopyReconciler copyReconciler;
     private final AclReconciler aclReconciler;
@@ -92,6 +95,7 @@ public final class TopicManager implements AutoCloseable {
         Transport relayTransport = new RelayTransport(context.site(), transport, eventLoop, membership);
         publisher = new ExportPublisher(relayTransport, eventLoop);
         subscriptions = new ExportSubscriptions(relayTransport, eventLoop, cycleRequests::release);
+        relayedTopics = new RelayedTopics(context.site(), context.config()::get, transport, eventLoop, subscriptions, cycleRequests::release);
         discovery = new TopicDiscovery(context);
         hiddenTopics = new HiddenTopicMonitor(context, admin);
         copyReconciler = new CopyReconciler(context, adopter);
@@ -145,6 +149,7 @@ public final class TopicManager implements AutoCloseable {
         observers.forEach(Cancellable::cancel);
         reconcilerThread.close();
         eventLoop.execute(() -> subscriptions.setLeaders(Map.of()));
+        eventLoop.execute(relayedTopics::close);
         eventLoop.close();
     }
 
@@ -155,6 +160,7 @@ public final class TopicManager implements AutoCloseable {
             publisher.publishExports(null);
         } else if (catalog.loaded()) {
             MirrorConfig config = context.config().get();
+            relayedTopics.publishCopies(catalog, exports.aclPolicy());
             publisher.publishExports(target -> {
                 Map<String, OriginTopic> topics = new HashMap<>(catalog.exportedTopics());
                 topics.keySet().removeIf(name -> !config.hasFlow(context.site(), target, name));
@@ -239,7 +245,7 @@ public final class TopicManager implements AutoCloseable {
                 aclResult.policy()));
         discovery.applyListing(listing);
         if (isLeader()) {
-            copyReconciler.reconcileCopies(exports, admission.createRefusalLookup(exports, aclResult));
+            copyReconciler.reconcileCopies(exports, relayedTopics.listTopics(), admission.createRefusalLookup(exports, aclResult));
             measureSizes();
         }
     }

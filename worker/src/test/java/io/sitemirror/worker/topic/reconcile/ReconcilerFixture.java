@@ -1,5 +1,8 @@
 package io.sitemirror.worker.topic.reconcile;
 
+import io.sitemirror.worker.topic.export.RelayedTopics;
+import java.util.ArrayList;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -57,6 +60,7 @@ final class ReconcilerFixture implements AutoCloseable {
             new ObservableValue<>(TestConfigs.createThreeSites("replication: {sync-acls: true}"));
     final ProblemRegistry problems = new ProblemRegistry();
     final Map<String, SiteExports> exports = new HashMap<>();
+    final List<RelayedTopics.RelayedTopic> relayedTopics = new ArrayList<>();
     final EmbeddedKafka kafka = new EmbeddedKafka(1, BROKER_CONFIGS);
     final KafkaClients clients = new KafkaClients(kafka.getClientProperties());
     final Admin admin = kafka.createAdmin();
@@ -108,7 +112,7 @@ final class ReconcilerFixture implements AutoCloseable {
                     AclReconciler.Result acls = reconcileAcls();
                     exportedAcls = acls.exportedAcls().orElseThrow();
                     discovery.applyListing(listing);
-                    copyReconciler.reconcileCopies(exports, admission.createRefusalLookup(exports, acls));
+                    copyReconciler.reconcileCopies(exports, relayedTopics, admission.createRefusalLookup(exports, acls));
                     context.problems().finishCycle();
                     assertions.run();
                 });

@@ -1,5 +1,7 @@
 package io.sitemirror.worker.topic.reconcile;
 
+import io.sitemirror.worker.topic.export.RelayedTopics;
+
 import static io.sitemirror.worker.testing.TestTopics.createAcl;
 import static io.sitemirror.worker.topic.admin.TopicAdmin.getResult;
 import static io.sitemirror.worker.topic.reconcile.ReconcilerFixture.TIMEOUT;
@@ -89,6 +91,30 @@ class TopicReconciliationIT {
                         .isNotNull()
                         .returns(topicId, OriginTopic::topicId)
                         .returns(1, OriginTopic::partitionCount));
+    }
+
+    @Test
+    void listOfAPeerOnlyAddsUnrestrictedTopicsAndPartitions() {
+        exportTopic("relayed-known", 2, Map.of());
+        Map<String, OriginTopic> listedTopics = exportTopic("relayed-deleted", 1, Map.of());
+        waitForCopy("north.relayed-deleted", 1);
+        listedTopics.remove("relayed-deleted");
+        harbor.runCyclesUntil(() -> assertThat(getCopy("north.relayed-deleted").exported()).isFalse());
+
+        relayTopic("relayed-known", 3, false);
+        relayTopic("relayed-deleted", 2, true);
+        relayTopic("relayed-new", 1, true);
+        relayTopic("relayed-restricted", 1, false);
+        try {
+            waitForCopy("north.relayed-known", 3);
+            waitForCopy("north.relayed-new", 1);
+            waitForProblem("north.relayed-restricted", "the ACLs of site north are unknown");
+            assertThat(getCopy("north.relayed-new").exported()).isTrue();
+            assertThat(getCopy("north.relayed-deleted")).returns(false, RemoteTopic::exported).returns(1, RemoteTopic::partitionCount);
+            assertThat(harbor.getCatalog().remoteTopics()).doesNotContainKey("north.relayed-restricted");
+        } finally {
+            harbor.relayedTopics.clear();
+        }
     }
 
     @Test
@@ -1006,6 +1032,10 @@ class TopicReconciliationIT {
 
     private Map<String, OriginTopic> exportTopic(String name, int partitionCount, Map<String, String> configs) {
         return exportTopic(new OriginTopic("north", name, getOriginId(name), partitionCount, configs));
+    }
+
+    private void relayTopic(String name, int partitionCount, boolean unrestricted) {
+        harbor.relayedTopics.add(new RelayedTopics.RelayedTopic(new OriginTopic("north", name, getOriginId(name), partitionCount, Map.of()), "east", unrestricted));
     }
 
     private static Uuid getOriginId(String name) {
