@@ -22,7 +22,8 @@ public final class NorthOutage {
     }
 
     /** Like {@link #runOnTestbed}, when North is already dark. */
-    public static void runAfterStop(Experiment experiment, Duration stepInterval, Report report) throws InterruptedException {
+    public static void runAfterStop(Experiment experiment, Duration stepInterval, Report report)
+            throws InterruptedException {
         SiteFaults faults = new SiteFaults(experiment);
         moveGroupsAway(experiment, report);
         experiment.runFor(stepInterval);

@@ -18,7 +18,8 @@ public record SurvivorFill(long recordCount, int startMs, int endMs) {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
     /** Lets {@code laggingSite} fall behind for {@code lag}, kills {@code origin}, and reconnects the two survivors. */
-    public static SurvivorFill loseSite(Experiment experiment, String origin, String laggingSite, Duration lag) throws InterruptedException {
+    public static SurvivorFill loseSite(Experiment experiment, String origin, String laggingSite, Duration lag)
+            throws InterruptedException {
         SiteFaults faults = new SiteFaults(experiment);
         faults.cutSite(laggingSite);
         experiment.runFor(lag);
@@ -50,7 +51,11 @@ public record SurvivorFill(long recordCount, int startMs, int endMs) {
     }
 
     public String describe() {
-        return String.format(Locale.ROOT, "%,d records were only in one copy; the check ended after %.1f s", recordCount, endMs / 1e3);
+        return String.format(
+                Locale.ROOT,
+                "%,d records were only in one copy; the check ended after %.1f s",
+                recordCount,
+                endMs / 1e3);
     }
 
     public void addTo(Report report) {

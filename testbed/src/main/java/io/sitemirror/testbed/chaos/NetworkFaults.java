@@ -1,12 +1,11 @@
 package io.sitemirror.testbed.chaos;
 
-import io.sitemirror.testbed.bench.SurvivorFill;
-import io.sitemirror.testbed.launcher.Testbed;
-import java.time.Duration;
-
 import io.sitemirror.testbed.bench.Experiment;
 import io.sitemirror.testbed.bench.SiteFaults;
+import io.sitemirror.testbed.bench.SurvivorFill;
 import io.sitemirror.testbed.checker.OutageLog;
+import io.sitemirror.testbed.launcher.Testbed;
+import java.time.Duration;
 import java.util.List;
 
 /** Faults that separate one site from one or both of the others. */
@@ -72,7 +71,8 @@ final class NetworkFaults {
         String laggingSite = drawPeer();
         context.printStep("cutting off " + laggingSite + ", and killing the site before that outage ends");
         Duration lag = Duration.ofMillis(context.random.nextInt(MIN_OUTAGE_MS, MAX_OUTAGE_MS / 2));
-        context.printStep(SurvivorFill.loseSite(context.experiment, context.site, laggingSite, lag).describe());
+        context.printStep(SurvivorFill.loseSite(context.experiment, context.site, laggingSite, lag)
+                .describe());
         moveGroupsAndRestartSite();
     }
 
@@ -80,12 +80,19 @@ final class NetworkFaults {
     void cutPath() throws InterruptedException {
         String peer = drawPeer();
         context.printStep("cutting the path to " + peer);
-        context.experiment.getChecker().getOutages().beginPathCut(Testbed.SITES.indexOf(context.site), Testbed.SITES.indexOf(peer), context.experiment.getTimeMs());
+        context.experiment
+                .getChecker()
+                .getOutages()
+                .beginPathCut(
+                        Testbed.SITES.indexOf(context.site),
+                        Testbed.SITES.indexOf(peer),
+                        context.experiment.getTimeMs());
         context.testbed.cutDirection(context.site, peer);
         context.testbed.cutDirection(peer, context.site);
         context.waitRandomTime(MIN_OUTAGE_MS, 2 * MIN_OUTAGE_MS);
         for (String origin : List.of(context.site, peer)) {
-            context.printStep(origin + ": " + SurvivorFill.waitForRecords(context.experiment, origin).describe());
+            context.printStep(origin + ": "
+                    + SurvivorFill.waitForRecords(context.experiment, origin).describe());
         }
         context.waitRandomTime(0, MAX_OUTAGE_MS / 2);
         healLinks();

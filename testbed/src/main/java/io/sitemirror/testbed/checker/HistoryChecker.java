@@ -342,7 +342,10 @@ public final class HistoryChecker {
                         Promise.P7,
                         delayedCount > 0,
                         String.format(Locale.ROOT, "%,d copies delayed by outages", delayedCount)),
-violations.createVerdict(Promise.P8, run.peerRecordCount.sum() > 0, String.format(Locale.ROOT, "%,d records were only in one copy", run.peerRecordCount.sum())));
+                violations.createVerdict(
+                        Promise.P8,
+                        run.peerRecordCount.sum() > 0,
+                        String.format(Locale.ROOT, "%,d records were only in one copy", run.peerRecordCount.sum())));
     }
 
     /** Marks the uncopied records from and to {@code site} as subject to P7. */

@@ -18,10 +18,16 @@ public final class SurvivorCheck {
 
     SurvivorCheck(RunState run, List<PartitionHistory> partitions, int origin) {
         this.run = run;
-        List<Integer> targets = IntStream.range(0, run.sites.size()).filter(site -> site != origin).boxed().toList();
+        List<Integer> targets = IntStream.range(0, run.sites.size())
+                .filter(site -> site != origin)
+                .boxed()
+                .toList();
         for (PartitionHistory partition : partitions) {
             if (partition.getOrigin() == origin) {
-                int sequence = targets.stream().mapToInt(partition::getEndSequence).max().orElse(0);
+                int sequence = targets.stream()
+                        .mapToInt(partition::getEndSequence)
+                        .max()
+                        .orElse(0);
                 targets.forEach(site -> expectedEnds.add(new ExpectedEnd(partition, site, sequence)));
             }
         }
@@ -41,7 +47,8 @@ public final class SurvivorCheck {
                     ViolationKind.RECORD_ONLY_AT_PEER,
                     missingCount,
                     nowMs,
-                    () -> end.partition().describe(end.site()) + " lacks " + missingCount + " records that another copy has");
+                    () -> end.partition().describe(end.site()) + " lacks " + missingCount
+                            + " records that another copy has");
         }
     }
 }

@@ -1,8 +1,5 @@
 package io.sitemirror.testbed.demo;
 
-import io.sitemirror.testbed.bench.SurvivorFill;
-import io.sitemirror.testbed.launcher.Testbed;
-
 import static io.sitemirror.testbed.launcher.Testbed.HARBOR;
 
 import io.sitemirror.testbed.bench.Experiment;
@@ -11,8 +8,10 @@ import io.sitemirror.testbed.bench.Measurement;
 import io.sitemirror.testbed.bench.NorthOutage;
 import io.sitemirror.testbed.bench.Report;
 import io.sitemirror.testbed.bench.SiteFaults;
+import io.sitemirror.testbed.bench.SurvivorFill;
 import io.sitemirror.testbed.checker.MeasurementWindow;
 import io.sitemirror.testbed.launcher.JvmProfile;
+import io.sitemirror.testbed.launcher.Testbed;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Locale;
@@ -106,7 +105,8 @@ public final class DemoCommand implements Callable<Integer> {
         Measurement measurement = new Measurement(experiment);
         SiteFaults faults = new SiteFaults(experiment);
         runLinkOutage(experiment, faults, report);
-        experiment.printStep("Cutting Harbor's link for " + SURVIVOR_LAG.toSeconds() + " s, and killing all of North before it returns");
+        experiment.printStep("Cutting Harbor's link for " + SURVIVOR_LAG.toSeconds()
+                + " s, and killing all of North before it returns");
         SurvivorFill fill = SurvivorFill.loseSite(experiment, Testbed.NORTH, HARBOR, SURVIVOR_LAG);
         experiment.printStep("Harbor copied North's records from East: " + fill.describe());
         fill.addTo(report);

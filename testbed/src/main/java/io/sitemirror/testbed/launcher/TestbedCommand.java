@@ -81,7 +81,8 @@ public final class TestbedCommand {
                             converter = SiteConverter.class,
                             description = "Drop only the traffic from SITE to PEER.")
                     Optional<String> peer,
-            @Option(names = "--both-directions", description = "With --to, also drop the traffic from PEER to SITE.") boolean bothDirections) {
+            @Option(names = "--both-directions", description = "With --to, also drop the traffic from PEER to SITE.")
+                    boolean bothDirections) {
         Testbed testbed = attachRunningTestbed();
         peer.ifPresentOrElse(toSite -> testbed.cutDirection(site.name, toSite), () -> testbed.cutSite(site.name));
         peer.filter(unused -> bothDirections).ifPresent(fromSite -> testbed.cutDirection(fromSite, site.name));

@@ -1,7 +1,5 @@
 package io.sitemirror.testbed.checker;
 
-import java.util.Map;
-
 import static io.sitemirror.testbed.checker.ScriptedHistory.EAST;
 import static io.sitemirror.testbed.checker.ScriptedHistory.HARBOR;
 import static io.sitemirror.testbed.checker.ScriptedHistory.NORTH;
@@ -15,6 +13,7 @@ import io.sitemirror.client.OriginHeader;
 import io.sitemirror.testbed.checker.OutageLog.Kind;
 import io.sitemirror.testbed.checker.Verdict.Outcome;
 import java.util.List;
+import java.util.Map;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.junit.jupiter.api.Test;

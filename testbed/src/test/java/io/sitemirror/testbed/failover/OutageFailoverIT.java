@@ -1,10 +1,5 @@
 package io.sitemirror.testbed.failover;
 
-import java.io.IOException;
-import java.nio.file.Files;
-import java.util.stream.IntStream;
-
-import java.nio.file.StandardOpenOption;
 import static io.sitemirror.testbed.failover.ConsumerGroup.expectValues;
 import static io.sitemirror.testbed.failover.MirroredTopic.waitUntil;
 import static io.sitemirror.testbed.launcher.Testbed.EAST;
@@ -16,10 +11,14 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.sitemirror.client.ProcessedRecordInterceptor;
 import io.sitemirror.testbed.testing.InjectsFaults;
 import io.sitemirror.testing.KnownBug;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.junit.jupiter.api.Test;
 
@@ -138,7 +137,8 @@ class OutageFailoverIT extends NorthTopicFixture {
 
             assertThat(newTopic.awaitLog(HARBOR, 9)).hasSize(10);
         }
-        assertThat(topic.awaitLog(HARBOR, 199).values()).containsExactlyElementsOf(IntStream.range(0, 200).boxed().toList());
+        assertThat(topic.awaitLog(HARBOR, 199).values())
+                .containsExactlyElementsOf(IntStream.range(0, 200).boxed().toList());
         group.awaitPosition(HARBOR, 160, 199);
     }
 
@@ -232,9 +232,14 @@ class OutageFailoverIT extends NorthTopicFixture {
         testbed.cutSite(HARBOR);
         topic.produceRecords(100);
         topic.awaitLog(EAST, 199);
-        Files.writeString(testbed.getConfigFile(), "topics: {rules: [{pattern: " + topic.name + ", paused: true}]}\n", StandardOpenOption.APPEND);
-        waitUntil(() -> assertThat(JavaPrograms.runCommand(testbed, "status", "--site", HARBOR).get("flows"))
-                .anyMatch(flow -> flow.get("active_partition_count").asInt() < flow.get("partition_count").asInt()));
+        Files.writeString(
+                testbed.getConfigFile(),
+                "topics: {rules: [{pattern: " + topic.name + ", paused: true}]}\n",
+                StandardOpenOption.APPEND);
+        waitUntil(() -> assertThat(JavaPrograms.runCommand(testbed, "status", "--site", HARBOR)
+                        .get("flows"))
+                .anyMatch(flow -> flow.get("active_partition_count").asInt()
+                        < flow.get("partition_count").asInt()));
         testbed.healSite(HARBOR);
         groups.forEach(moving -> moving.consumeAt(EAST, 0, 160));
         for (ConsumerGroup moving : groups) {

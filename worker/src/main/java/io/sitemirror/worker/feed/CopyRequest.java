@@ -26,7 +26,8 @@ public record CopyRequest(
      *
      * @param record that entry, unless the target has received only skipped offsets of the epoch
      */
-    public record Successor(int leaderEpoch, long offset, @Nullable RecordFingerprint record) {
+    public record Successor(
+            int leaderEpoch, long offset, @Nullable RecordFingerprint record) {
         /** Returns whether the origin lacks {@code candidate}, which is the next record of a copy. */
         public boolean lacksRecord(RecordFingerprint candidate) {
             return candidate.coordinates().leaderEpoch() < leaderEpoch
@@ -47,7 +48,9 @@ public record CopyRequest(
                         subscribe.getPosition().getOffset()),
                 subscribe.hasLastRecord() ? RecordFingerprint.fromProto(topicId, subscribe.getLastRecord()) : null,
                 options.getMinLeaderEpoch(),
-                options.hasOriginLeaderEpoch() ? new Successor(options.getOriginLeaderEpoch(), options.getOriginOffset(), originRecord) : null,
+                options.hasOriginLeaderEpoch()
+                        ? new Successor(options.getOriginLeaderEpoch(), options.getOriginOffset(), originRecord)
+                        : null,
                 options.getFollow());
     }
 

@@ -43,7 +43,11 @@ final class LongerCopyReporter {
                 LONGER_COPY_AT_PEER,
                 source.getSubject(),
                 "Site %s has the longer copy of %s-%d, and possibly of other partitions that site %s does not serve."
-                        .formatted(source.peer(), OriginPartition.getRemoteTopicName(example.site(), example.topic()), example.partition(), source.origin()),
+                        .formatted(
+                                source.peer(),
+                                OriginPartition.getRemoteTopicName(example.site(), example.topic()),
+                                example.partition(),
+                                source.origin()),
                 "Wait until the records are copied from there. If this persists, site %s cannot prove that they follow this site's records: restore site %s, or consume at site %s."
                         .formatted(source.peer(), source.origin(), source.peer())));
     }

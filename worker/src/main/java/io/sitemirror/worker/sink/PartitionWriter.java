@@ -364,7 +364,8 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
                         partition,
                         () -> new CopyStates.State(
                                 CopyRequests.getMap(recorder),
-                                queue.hasCaughtUp() ? queue.getCaughtUpNanos() : Long.MIN_VALUE, queue.findQueuedEnd()));
+                                queue.hasCaughtUp() ? queue.getCaughtUpNanos() : Long.MIN_VALUE,
+                                queue.findQueuedEnd()));
         onIdle(fence.end().offset(), fence.end().leaderEpoch());
     }
 

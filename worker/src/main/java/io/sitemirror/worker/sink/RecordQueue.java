@@ -539,7 +539,9 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
         RecordFingerprint record = hasRecord
                 ? RecordFingerprint.of(position.topicId(), block.records().get(headRecordIndex))
                 : null;
-        long offset = record == null ? Math.max(0, block.nextPosition().offset() - 1) : record.coordinates().offset();
+        long offset = record == null
+                ? Math.max(0, block.nextPosition().offset() - 1)
+                : record.coordinates().offset();
         return new Gap(position, null, new CopyRequest.Successor(leaderEpoch, offset, record), null);
     }
 

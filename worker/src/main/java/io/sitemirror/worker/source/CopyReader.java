@@ -1,12 +1,10 @@
 package io.sitemirror.worker.source;
 
-import io.sitemirror.worker.feed.RecordFingerprint;
-
-import io.sitemirror.client.OriginPosition;
-
 import static java.util.Objects.requireNonNull;
 
+import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.feed.CopyRequest;
+import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.kafka.fetch.LogChunk;
 import io.sitemirror.worker.kafka.fetch.LogCursor;
@@ -175,7 +173,8 @@ final class CopyReader implements LogCursor, LogListener {
     private boolean awaitsAppends() {
         CopyStates.State current = requireNonNull(state);
         return request.follow()
-                || (current.queuedEnd() != null && current.map().progress().originEnd().offset() < awaitedEndOffset);
+                || (current.queuedEnd() != null
+                        && current.map().progress().originEnd().offset() < awaitedEndOffset);
     }
 
     /** The copy was truncated or fenced again. Its writer's next state starts the search anew. */
@@ -199,9 +198,10 @@ final class CopyReader implements LogCursor, LogListener {
         if (segment != null) {
             int index = map.segments().lastIndexOf(segment);
             RecordFingerprint lastRecord = request.lastRecord();
-            long originOffset = lastRecord == null ? request.position().offset() : lastRecord.coordinates().offset() + 1;
-            seek = new CopySeek(
-                    reader, copy, map, index, originOffset, offset -> startScan(map, segment, offset));
+            long originOffset = lastRecord == null
+                    ? request.position().offset()
+                    : lastRecord.coordinates().offset() + 1;
+            seek = new CopySeek(reader, copy, map, index, originOffset, offset -> startScan(map, segment, offset));
             seek.start();
         } else if (!awaitsAppends()) {
             endStream(refusedSegments.isEmpty() ? segments.extendsBeyondPosition() : hasRefusedRecords);

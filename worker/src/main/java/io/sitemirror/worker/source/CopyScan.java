@@ -222,7 +222,9 @@ final class CopyScan {
         if (lastRecord != null) {
             // The origin may have compacted later records before the target passed them. Only one of another leader
             // epoch can belong to another history.
-            return hasLastRecord && requireNonNull(predecessor).leaderEpoch() == lastRecord.coordinates().leaderEpoch();
+            return hasLastRecord
+                    && requireNonNull(predecessor).leaderEpoch()
+                            == lastRecord.coordinates().leaderEpoch();
         }
         if (leaderEpoch == OriginPosition.UNKNOWN_EPOCH) {
             return true;

@@ -31,7 +31,8 @@ record CopySegments(OffsetMap map, CopyRequest request) {
                 }
             } else if (segment.start().offset() == position.offset()) {
                 candidates.add(segment);
-            } else if (segment.start().offset() < position.offset() && position.leaderEpoch() == OriginPosition.UNKNOWN_EPOCH) {
+            } else if (segment.start().offset() < position.offset()
+                    && position.leaderEpoch() == OriginPosition.UNKNOWN_EPOCH) {
                 lastOfTopic = segment;
             } else if (segment.start().offset() < position.offset()) {
                 candidates.add(segment);

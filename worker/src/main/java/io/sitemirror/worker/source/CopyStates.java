@@ -1,8 +1,6 @@
 package io.sitemirror.worker.source;
 
 import io.sitemirror.client.OriginPosition;
-import org.jspecify.annotations.Nullable;
-
 import io.sitemirror.worker.offsetsync.map.OffsetMap;
 import io.sitemirror.worker.runtime.Cancellable;
 import java.util.ArrayList;
@@ -14,6 +12,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.kafka.common.TopicIdPartition;
+import org.jspecify.annotations.Nullable;
 
 /** Passes the offset maps of the copies that a worker's sink writes to the streams that serve those copies. */
 public final class CopyStates {
@@ -24,7 +23,8 @@ public final class CopyStates {
      *     Long#MIN_VALUE}
      * @param queuedEnd the position after the records that the writer is about to append to the last segment, or null
      */
-    public record State(OffsetMap map, long caughtUpNanos, @Nullable OriginPosition queuedEnd) {}
+    public record State(
+            OffsetMap map, long caughtUpNanos, @Nullable OriginPosition queuedEnd) {}
 
     private final Map<TopicIdPartition, Supplier<State>> writers = new HashMap<>();
     private final Map<TopicIdPartition, List<Consumer<State>>> watchers = new HashMap<>();

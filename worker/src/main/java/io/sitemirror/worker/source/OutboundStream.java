@@ -229,7 +229,8 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
                     new GuardedLogReader(context.reader(), boundary),
                     context.copies(),
                     new TopicIdPartition(copyTopicId, partition.topicPartition()),
-                    copy.origin().isCompacted(), request,
+                    copy.origin().isCompacted(),
+                    request,
                     this);
             pendingOpen = copyReader;
         }

@@ -116,8 +116,10 @@ class FailoverEvidenceTest extends PositionScenario {
     @CsvSource({"400, WOULD_SKIP", "900, READY"})
     void lostTailAtAThirdSiteCountsAlthoughTheGroupNeverRanThere(long position, State expected) {
         runReader(north, position);
-        Uuid topicId = east.catalog.get().remoteTopics().get("north.orders").origin().topicId();
-        east.copyGaps = List.of(new OriginGap(new OriginPosition(topicId, 0, 900), new OriginPosition(topicId, 0, 500)));
+        Uuid topicId =
+                east.catalog.get().remoteTopics().get("north.orders").origin().topicId();
+        east.copyGaps =
+                List.of(new OriginGap(new OriginPosition(topicId, 0, 900), new OriginPosition(topicId, 0, 500)));
 
         assertThat(runFailover(harbor, null).state()).isEqualTo(expected);
     }

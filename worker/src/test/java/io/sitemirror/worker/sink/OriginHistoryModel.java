@@ -1,14 +1,13 @@
 package io.sitemirror.worker.sink;
 
-import io.sitemirror.worker.offsetsync.store.SyncTopic;
-import java.util.Optional;
-
-import io.sitemirror.worker.sink.status.PartitionProblems;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.kafka.produce.ProduceBatch;
+import io.sitemirror.worker.offsetsync.store.SyncTopic;
+import io.sitemirror.worker.sink.status.PartitionProblems;
 import io.sitemirror.worker.testing.SimulatedLog;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -19,12 +18,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import org.apache.kafka.common.header.Header;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /**
  * The oracle of one partition. Each committed record has a number and a parent, which is the record that preceded it at
@@ -73,7 +70,9 @@ final class OriginHistoryModel {
 
     /** Returns the records that the origin can serve. */
     List<Integer> getOriginNumbers() {
-        return history.stream().filter(number -> !deletedNumbers.contains(number) && !compactedNumbers.contains(number)).toList();
+        return history.stream()
+                .filter(number -> !deletedNumbers.contains(number) && !compactedNumbers.contains(number))
+                .toList();
     }
 
     void appendRecords(int count) {
@@ -82,7 +81,9 @@ final class OriginHistoryModel {
     }
 
     void appendTransaction(int count, boolean commit) {
-        getOriginLog().appendTransactionalRecords(PRODUCER, commit ? createRecords(count) : Collections.nCopies(count, createRecord(ABORTED, 0)));
+        getOriginLog()
+                .appendTransactionalRecords(
+                        PRODUCER, commit ? createRecords(count) : Collections.nCopies(count, createRecord(ABORTED, 0)));
         getOriginLog().appendMarker(PRODUCER, commit);
         addSnapshot();
     }
@@ -93,8 +94,8 @@ final class OriginHistoryModel {
         long endOffset = stableOffsets.ceilingKey(Math.max(offset, log.getStartOffset()));
         if (restore) {
             Snapshot snapshot = stableOffsets.get(endOffset);
-log.restoreSnapshot(endOffset, snapshot.leaderEpoch() + 1);
-findHistoriesLog().ifPresent(histories -> histories.truncate(snapshot.historiesEndOffset()));
+            log.restoreSnapshot(endOffset, snapshot.leaderEpoch() + 1);
+            findHistoriesLog().ifPresent(histories -> histories.truncate(snapshot.historiesEndOffset()));
         } else {
             log.truncate(endOffset);
         }
@@ -113,7 +114,11 @@ findHistoriesLog().ifPresent(histories -> histories.truncate(snapshot.historiesE
     }
 
     private void addSnapshot() {
-        stableOffsets.put(getOriginLog().getEndOffset(), new Snapshot(getOriginLog().getLeaderEpoch(), findHistoriesLog().map(SimulatedLog::getEndOffset).orElse(0L)));
+        stableOffsets.put(
+                getOriginLog().getEndOffset(),
+                new Snapshot(
+                        getOriginLog().getLeaderEpoch(),
+                        findHistoriesLog().map(SimulatedLog::getEndOffset).orElse(0L)));
     }
 
     private Optional<SimulatedLog> findHistoriesLog() {
@@ -128,14 +133,24 @@ findHistoriesLog().ifPresent(histories -> histories.truncate(snapshot.historiesE
     void deleteRecordsBefore(long offset) {
         long startOffset = stableOffsets.floorKey(offset);
         getOriginLog().deleteRecordsBefore(startOffset);
-        history.stream().filter(number -> records.get(number).coordinates().offset() < startOffset).forEach(deletedNumbers::add);
+        history.stream()
+                .filter(number -> records.get(number).coordinates().offset() < startOffset)
+                .forEach(deletedNumbers::add);
     }
 
     void compactOrigin() {
         Map<Integer, Integer> lastNumbersByKey = new HashMap<>();
         history.forEach(number -> lastNumbersByKey.put(records.get(number).key(), number));
-        history.stream().filter(number -> !lastNumbersByKey.containsValue(number)).forEach(compactedNumbers::add);
+        history.stream()
+                .filter(number -> !lastNumbersByKey.containsValue(number))
+                .forEach(compactedNumbers::add);
         getOriginLog().compact(record -> compactedNumbers.contains(getNumber(record)));
+    }
+
+    /** Returns whether compaction has removed the first record of a leader epoch of the current history. */
+    boolean hasCompactedEpochStart() {
+        return history.stream().filter(compactedNumbers::contains).map(records::get).anyMatch(record -> record.parent() != NO_PARENT
+                && records.get(record.parent()).coordinates().leaderEpoch() != record.coordinates().leaderEpoch());
     }
 
     void compactCopy(ThreeSiteFixture.Site site) {
@@ -167,11 +182,20 @@ findHistoriesLog().ifPresent(histories -> histories.truncate(snapshot.historiesE
         for (LogRecord record : readCopy(site)) {
             int number = getNumber(record);
             assertThat(number).as("aborted record in %s", description).isNotEqualTo(ABORTED);
-            assertThat(record.headers()).extracting(Header::key).as("headers in %s", description).containsExactly("source", OriginHeader.KEY);
-            assertThat(OriginHeader.find(record.headers())).as("coordinates in %s", description).contains(records.get(number).coordinates());
+            assertThat(record.headers())
+                    .extracting(Header::key)
+                    .as("headers in %s", description)
+                    .containsExactly("source", OriginHeader.KEY);
+            assertThat(OriginHeader.find(record.headers()))
+                    .as("coordinates in %s", description)
+                    .contains(records.get(number).coordinates());
             boolean inOrder = seenNumbers.add(number) && !passedNumbers.contains(number);
-            assertThat(inOrder || allowsRepeats).as("record %d is not repeated or late in %s", number, description).isTrue();
-            for (int ancestor = records.get(number).parent(); ancestor != NO_PARENT && !seenNumbers.contains(ancestor); ancestor = records.get(ancestor).parent()) {
+            assertThat(inOrder || allowsRepeats)
+                    .as("record %d is not repeated or late in %s", number, description)
+                    .isTrue();
+            for (int ancestor = records.get(number).parent();
+                    ancestor != NO_PARENT && !seenNumbers.contains(ancestor);
+                    ancestor = records.get(ancestor).parent()) {
                 passedNumbers.add(ancestor);
                 assertThat(allowsSkips || compactedNumbers.contains(ancestor) || deletedNumbers.contains(ancestor))
                         .as("record %d is not skipped before %d in %s", ancestor, number, description)

@@ -1,5 +1,7 @@
 package io.sitemirror.worker.sink;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.feed.CopyListener;
@@ -21,7 +23,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Harbor copies North's records from East. {@link SurvivorSimulationTest} combines these cases with faults. */
 class PeerCopyTest {
@@ -58,7 +59,9 @@ class PeerCopyTest {
         sites.network.setRate("east", "harbor", 500);
         lagHarbor(() -> IntStream.range(0, 3_000).forEach(index -> partition.appendRecords(1)));
         loseNorth(0);
-        for (int stepCount = 0; stepCount < 100 && partition.getCopiedNumbers(sites.harbor).size() == 5; stepCount++) {
+        for (int stepCount = 0;
+                stepCount < 100 && partition.getCopiedNumbers(sites.harbor).size() == 5;
+                stepCount++) {
             sites.advanceMillis(100);
         }
         sites.advanceMillis(500);
@@ -196,7 +199,9 @@ class PeerCopyTest {
         sites.network.healAll();
         sites.advanceMillis(5_000);
 
-        assertThat(partition.getCopiedNumbers(sites.harbor)).filteredOn(number -> number >= 5).isEqualTo(partition.getOriginNumbers());
+        assertThat(partition.getCopiedNumbers(sites.harbor))
+                .filteredOn(number -> number >= 5)
+                .isEqualTo(partition.getOriginNumbers());
     }
 
     @Test
@@ -235,7 +240,8 @@ class PeerCopyTest {
     @Test
     void servesNoSiteOutsideTheFlows() {
         lagHarbor(() -> partition.appendRecords(20));
-        sites.east.config.set(TestConfigs.createThreeSites("flows: [{from: north, to: east}, {from: east, to: harbor}]"));
+        sites.east.config.set(
+                TestConfigs.createThreeSites("flows: [{from: north, to: east}, {from: east, to: harbor}]"));
         loseNorth(10_000);
 
         assertHarborHas(5);
@@ -245,25 +251,30 @@ class PeerCopyTest {
     void servesNoCopyToItsOrigin() {
         List<CopyListener.End> ends = new ArrayList<>();
         OriginPosition start = new OriginPosition(partition.getOriginLog().getTopicId(), -1, 0);
-        sites.north.workers[0]
+        sites.north
+                .workers[0]
                 .feed()
                 .createPeerFeed(sites.north.config::get)
-                .subscribe("east", new OriginPartition("north", ThreeSiteFixture.TOPIC, 0), new CopyRequest(start, null, -1, null, true), new CopyListener() {
-                    @Override
-                    public void onFound() {
-                        throw new AssertionError("East has accepted a subscription of the origin");
-                    }
+                .subscribe(
+                        "east",
+                        new OriginPartition("north", ThreeSiteFixture.TOPIC, 0),
+                        new CopyRequest(start, null, -1, null, true),
+                        new CopyListener() {
+                            @Override
+                            public void onFound() {
+                                throw new AssertionError("East has accepted a subscription of the origin");
+                            }
 
-                    @Override
-                    public void onBlock(RecordBlock block) {
-                        throw new AssertionError("East has sent records to their origin");
-                    }
+                            @Override
+                            public void onBlock(RecordBlock block) {
+                                throw new AssertionError("East has sent records to their origin");
+                            }
 
-                    @Override
-                    public void onEnd(End end) {
-                        ends.add(end);
-                    }
-                });
+                            @Override
+                            public void onEnd(End end) {
+                                ends.add(end);
+                            }
+                        });
         sites.advanceMillis(1_000);
 
         assertThat(ends).containsExactly(CopyListener.End.COMPLETE);
@@ -332,6 +343,7 @@ class PeerCopyTest {
     }
 
     private void assertHarborHas(int recordCount) {
-        assertThat(partition.getCopiedNumbers(sites.harbor)).isEqualTo(IntStream.range(0, recordCount).boxed().toList());
+        assertThat(partition.getCopiedNumbers(sites.harbor))
+                .isEqualTo(IntStream.range(0, recordCount).boxed().toList());
     }
 }

@@ -1,7 +1,8 @@
 package io.sitemirror.worker.sink;
 
-import io.sitemirror.worker.sink.status.PartitionProblems;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sitemirror.worker.sink.status.PartitionProblems;
 import io.sitemirror.worker.testing.Seeds;
 import java.util.Arrays;
 import java.util.List;
@@ -11,7 +12,6 @@ import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /**
  * P2, P3 and P8 under faults. In each episode one copy falls behind the other, the origin goes dark, and it returns in
@@ -65,9 +65,12 @@ class SurvivorSimulationTest {
         Run(Random random) {
             this.random = random;
             compacted = random.nextInt(4) == 0;
-            sites = new ThreeSiteFixture(random, PARTITION_COUNT, compacted ? "compact,delete" : "delete", random.nextInt(4) > 0);
+            sites = new ThreeSiteFixture(
+                    random, PARTITION_COUNT, compacted ? "compact,delete" : "delete", random.nextInt(4) > 0);
             survivors = List.of(sites.east, sites.harbor);
-            partitions = IntStream.range(0, PARTITION_COUNT).mapToObj(index -> new OriginHistoryModel(sites, index)).toList();
+            partitions = IntStream.range(0, PARTITION_COUNT)
+                    .mapToObj(index -> new OriginHistoryModel(sites, index))
+                    .toList();
             sites.network.setRate("east", "harbor", 2_000L << random.nextInt(8));
             sites.network.setRate("harbor", "east", 2_000L << random.nextInt(8));
         }
@@ -84,7 +87,8 @@ class SurvivorSimulationTest {
                 delaysRequests = random.nextInt(3) == 0;
                 createLag();
                 Outcome outcome = Outcome.values()[random.nextInt(Outcome.values().length)];
-                // A copy that has never started does not ask for former topics, so that deleting it removes their records.
+                // A copy that has never started does not ask for former topics, so that deleting it removes their
+                // records.
                 fillPrevented |= outcome == Outcome.RECREATED && startedLate;
                 // After a restore, leader epochs cannot tell a second lost tail from the one that a copy holds.
                 fillPrevented |= hasRestored && (outcome == Outcome.LOST_TAIL || outcome == Outcome.RESTORED);
@@ -119,7 +123,8 @@ class SurvivorSimulationTest {
                     closesEpisode = false;
                 }
                 if (fillPrevented) {
-                    Arrays.setAll(firstSharedNumbers, index -> partitions.get(index).getRecordCount());
+                    Arrays.setAll(
+                            firstSharedNumbers, index -> partitions.get(index).getRecordCount());
                     fillPrevented = false;
                 }
             }
@@ -169,6 +174,8 @@ class SurvivorSimulationTest {
             trace("offset " + offset + " of " + partition.getOriginLog().getEndOffset());
             if (outcome == Outcome.LOST_TAIL || outcome == Outcome.RESTORED) {
                 hasLostTail = true;
+                // A copy that passes the start of an epoch without a record has nothing of it to compare with its peer.
+                fillPrevented |= partition.hasCompactedEpochStart();
                 partition.loseTail(offset, outcome == Outcome.RESTORED);
             } else {
                 partition.getOriginLog().electLeader();
@@ -269,7 +276,10 @@ class SurvivorSimulationTest {
         /** Checks P8, and returns a description of the first violation or null. */
         private @Nullable String findMissingRecords(boolean originServes) {
             // Compaction has removed the records that could show a restore, which a copy reports.
-            boolean unverified = hasCompacted && hasLostTail && survivors.stream().anyMatch(site -> site.getProblemKinds().contains(PartitionProblems.ORIGIN_UNVERIFIED));
+            boolean unverified = hasCompacted
+                    && hasLostTail
+                    && survivors.stream()
+                            .anyMatch(site -> site.getProblemKinds().contains(PartitionProblems.ORIGIN_UNVERIFIED));
             fillPrevented |= unverified;
             for (int index = 0; index < PARTITION_COUNT; index++) {
                 OriginHistoryModel partition = partitions.get(index);
@@ -277,18 +287,25 @@ class SurvivorSimulationTest {
                 if (!fillPrevented) {
                     int firstNumber = firstSharedNumbers[index];
                     survivors.forEach(site -> expectedNumbers.addAll(partition.getCopiedNumbers(site)));
-                    expectedNumbers.removeIf(number -> number < firstNumber || partition.getCompactedNumbers().contains(number));
+                    expectedNumbers.removeIf(number -> number < firstNumber
+                            || partition.getCompactedNumbers().contains(number));
                 }
                 if (originServes) {
                     int closingNumber = closesEpisode ? partition.getRecordCount() - 1 : -1;
                     List<Integer> originNumbers = partition.getOriginNumbers();
-                    expectedNumbers.addAll(unverified ? originNumbers.stream().filter(number -> number == closingNumber).toList() : originNumbers);
+                    expectedNumbers.addAll(
+                            unverified
+                                    ? originNumbers.stream()
+                                            .filter(number -> number == closingNumber)
+                                            .toList()
+                                    : originNumbers);
                 }
                 for (ThreeSiteFixture.Site site : survivors) {
                     Set<Integer> missingNumbers = new TreeSet<>(expectedNumbers);
                     partition.getCopiedNumbers(site).forEach(missingNumbers::remove);
                     if (!missingNumbers.isEmpty()) {
-                        return "Partition %d at %s lacks %s; problems: %s".formatted(index, site.name, missingNumbers, site.getProblemKinds());
+                        return "Partition %d at %s lacks %s; problems: %s"
+                                .formatted(index, site.name, missingNumbers, site.getProblemKinds());
                     }
                 }
             }
@@ -297,7 +314,8 @@ class SurvivorSimulationTest {
 
         /** After a lost tail, the search for the last common record can end too early if compaction has removed that. */
         private void checkCopies() {
-            partitions.forEach(partition -> survivors.forEach(site -> partition.checkCopy(site, hasCompacted && hasLostTail)));
+            partitions.forEach(
+                    partition -> survivors.forEach(site -> partition.checkCopy(site, hasCompacted && hasLostTail)));
         }
 
         private void trace(String event) {

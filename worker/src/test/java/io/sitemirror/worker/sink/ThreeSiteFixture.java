@@ -1,22 +1,20 @@
 package io.sitemirror.worker.sink;
 
-import io.sitemirror.worker.offsetsync.OriginHistories;
-
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.sitemirror.worker.feed.PayloadWriter;
-import io.sitemirror.worker.link.ConnectionHandler;
-import io.sitemirror.worker.link.Service;
-import io.sitemirror.worker.proto.FeedEvent;
-
 import io.sitemirror.worker.config.HostPort;
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.coordination.SiteAssignment;
 import io.sitemirror.worker.coordination.WorkerInfo;
 import io.sitemirror.worker.feed.LinkFeed;
+import io.sitemirror.worker.feed.PayloadWriter;
 import io.sitemirror.worker.kafka.fetch.LogReader;
+import io.sitemirror.worker.link.ConnectionHandler;
+import io.sitemirror.worker.link.Service;
 import io.sitemirror.worker.link.Transport;
+import io.sitemirror.worker.offsetsync.OriginHistories;
 import io.sitemirror.worker.offsetsync.SimulatedOffsetSyncs;
+import io.sitemirror.worker.proto.FeedEvent;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.source.CopyStates;
 import io.sitemirror.worker.source.SourceContext;
@@ -41,7 +39,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -65,7 +62,7 @@ final class ThreeSiteFixture implements AutoCloseable {
     private final boolean assignsHistoryIds;
 
     ThreeSiteFixture(Random random, int partitionCount, String cleanupPolicy, boolean assignsHistoryIds) {
-this.assignsHistoryIds = assignsHistoryIds;
+        this.assignsHistoryIds = assignsHistoryIds;
         this.random = random;
         this.partitionCount = partitionCount;
         this.cleanupPolicy = cleanupPolicy;
@@ -90,7 +87,8 @@ this.assignsHistoryIds = assignsHistoryIds;
     /** Creates or recreates the origin topic. The other sites learn of it in {@link Site#receiveTopicList}. */
     void createOriginTopic() {
         Uuid topicId = north.cluster.createTopic(TOPIC, partitionCount);
-        OriginTopic topic = new OriginTopic("north", TOPIC, topicId, partitionCount, Map.of("cleanup.policy", cleanupPolicy));
+        OriginTopic topic =
+                new OriginTopic("north", TOPIC, topicId, partitionCount, Map.of("cleanup.policy", cleanupPolicy));
         north.catalog.set(new TopicCatalog(true, Map.of(TOPIC, topic), Map.of(), Map.of()));
     }
 
@@ -120,7 +118,13 @@ this.assignsHistoryIds = assignsHistoryIds;
         getSites().forEach(site -> IntStream.range(0, site.workers.length).forEach(site::killWorker));
     }
 
-    record Worker(SimulatedProcess process, StaticMembership membership, Transport transport, LinkFeed feed, SourceServer server, SinkTask sink) {}
+    record Worker(
+            SimulatedProcess process,
+            StaticMembership membership,
+            Transport transport,
+            LinkFeed feed,
+            SourceServer server,
+            SinkTask sink) {}
 
     final class Site {
         final String name;
@@ -148,21 +152,35 @@ this.assignsHistoryIds = assignsHistoryIds;
         /** Updates the catalog to North's current topic. */
         void receiveTopicList() {
             OriginTopic exported = north.catalog.get().exportedTopics().get(TOPIC);
-            OriginTopic origin = exported != null ? exported : catalog.get().remoteTopics().get(COPY).origin();
-            RemoteTopic copy = new RemoteTopic(origin, COPY, getLog(0).getTopicId(), partitionCount, 1_000, exported != null)
+            OriginTopic origin = exported != null
+                    ? exported
+                    : catalog.get().remoteTopics().get(COPY).origin();
+            RemoteTopic copy = new RemoteTopic(
+                            origin, COPY, getLog(0).getTopicId(), partitionCount, 1_000, exported != null)
                     .withHistory(new CopyHistory(true, 0, simulation.getCurrentTimeMillis()));
             catalog.set(new TopicCatalog(true, Map.of(), Map.of(COPY, copy), Map.of()));
         }
 
         /** Assigns each shard to the worker with the given index. */
         void assignShards(int... workerIndexes) {
-            List<WorkerInfo> members = Arrays.stream(workers).map(worker -> worker.membership().getSelf()).toList();
-            List<WorkerInfo> owners = Arrays.stream(workerIndexes).mapToObj(members::get).toList();
+            List<WorkerInfo> members = Arrays.stream(workers)
+                    .map(worker -> worker.membership().getSelf())
+                    .toList();
+            List<WorkerInfo> owners =
+                    Arrays.stream(workerIndexes).mapToObj(members::get).toList();
             assignments.put(
                     name,
-                    new SiteAssignment(name, ++generation, members, members.get(0), owners, equals(north) ? Map.of() : Map.of("north", owners), List.of()));
+                    new SiteAssignment(
+                            name,
+                            ++generation,
+                            members,
+                            members.get(0),
+                            owners,
+                            equals(north) ? Map.of() : Map.of("north", owners),
+                            List.of()));
             for (Site site : getSites()) {
-                Arrays.stream(site.workers).forEach(worker -> worker.membership().getAssignments().set(Map.copyOf(assignments)));
+                Arrays.stream(site.workers)
+                        .forEach(worker -> worker.membership().getAssignments().set(Map.copyOf(assignments)));
             }
         }
 
@@ -179,7 +197,11 @@ this.assignsHistoryIds = assignsHistoryIds;
         void restartWithoutOffsetSyncs() {
             IntStream.range(0, workers.length).forEach(this::killWorker);
             advanceMillis(100);
-            cluster.getPartitions().stream().map(TopicPartition::topic).filter(topic -> !topic.equals(COPY)).distinct().forEach(cluster::deleteTopic);
+            cluster.getPartitions().stream()
+                    .map(TopicPartition::topic)
+                    .filter(topic -> !topic.equals(COPY))
+                    .distinct()
+                    .forEach(cluster::deleteTopic);
             IntStream.range(0, workers.length).forEach(this::startWorker);
             assignShards(0, 1);
         }
@@ -191,9 +213,13 @@ this.assignsHistoryIds = assignsHistoryIds;
                     @Override
                     public void onMessage(ByteBuf request) {
                         PayloadWriter writer = new PayloadWriter();
-                        writer.writeEvent(FeedEvent.newBuilder().setHeartbeat(FeedEvent.Heartbeat.getDefaultInstance()).build());
+                        writer.writeEvent(FeedEvent.newBuilder()
+                                .setHeartbeat(FeedEvent.Heartbeat.getDefaultInstance())
+                                .build());
                         ByteBuf payload = writer.getPayload();
-                        connection.send(Unpooled.buffer().writeInt(payload.readableBytes()).writeBytes(payload));
+                        connection.send(Unpooled.buffer()
+                                .writeInt(payload.readableBytes())
+                                .writeBytes(payload));
                     }
 
                     @Override
@@ -204,7 +230,8 @@ this.assignsHistoryIds = assignsHistoryIds;
 
         private void startWorker(int index) {
             SimulatedProcess process = new SimulatedProcess(simulation, Duration.ofMillis(random.nextInt(-200, 200)));
-            StaticMembership membership = new StaticMembership(name, WorkerInfo.create(new HostPort(name, 7400 + index), random.nextLong()));
+            StaticMembership membership =
+                    new StaticMembership(name, WorkerInfo.create(new HostPort(name, 7400 + index), random.nextLong()));
             Transport transport = network.addWorker(name, membership.getSelf().address(), process);
             LogReader reader = cluster.createLogReader(process);
             SimulatedOffsetSyncs syncs = new SimulatedOffsetSyncs(cluster, process, reader, catalog, problems);
@@ -222,7 +249,10 @@ this.assignsHistoryIds = assignsHistoryIds;
                             cluster.createLogReader(process),
                             copies,
                             config,
-                            catalog, assignsHistoryIds ? syncs.histories : OriginHistories.NONE, problems, () -> false),
+                            catalog,
+                            assignsHistoryIds ? syncs.histories : OriginHistories.NONE,
+                            problems,
+                            () -> false),
                     transport);
             SinkTask sink = null;
             if (!equals(north)) {

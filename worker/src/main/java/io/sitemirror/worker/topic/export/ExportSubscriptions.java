@@ -1,7 +1,6 @@
 package io.sitemirror.worker.topic.export;
 
 import io.sitemirror.worker.coordination.WorkerInfo;
-import io.sitemirror.worker.link.Connection;
 import io.sitemirror.worker.link.ReconnectingConnection;
 import io.sitemirror.worker.link.Service;
 import io.sitemirror.worker.link.Transport;

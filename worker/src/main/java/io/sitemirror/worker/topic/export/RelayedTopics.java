@@ -68,8 +68,14 @@ public final class RelayedTopics {
             Map<String, OriginTopic> topics = new HashMap<>();
             for (RemoteTopic copy : catalog.remoteTopics().values()) {
                 OriginTopic origin = copy.origin();
-                if (copy.exported() && !copy.aclsMissing() && !origin.site().equals(target) && TopicNames.isCopiedTo(current, target, origin)) {
-                    topics.put(copy.name(), new OriginTopic(site, copy.name(), origin.topicId(), origin.partitionCount(), origin.configs()));
+                if (copy.exported()
+                        && !copy.aclsMissing()
+                        && !origin.site().equals(target)
+                        && TopicNames.isCopiedTo(current, target, origin)) {
+                    topics.put(
+                            copy.name(),
+                            new OriginTopic(
+                                    site, copy.name(), origin.topicId(), origin.partitionCount(), origin.configs()));
                 }
             }
             return SiteExports.createTopicList(topics, localPolicy);
@@ -80,15 +86,21 @@ public final class RelayedTopics {
     public List<RelayedTopic> listTopics() {
         Set<String> originSites = unreachableOrigins;
         List<RelayedTopic> topics = new ArrayList<>();
-        peers.getExports().forEach((peer, copies) -> copies.topics().forEach((name, copy) -> {
-            for (String originSite : originSites) {
-                String prefix = OriginPartition.getRemoteTopicName(originSite, "");
-                if (name.startsWith(prefix) && name.length() > prefix.length()) {
-                    OriginTopic origin = new OriginTopic(originSite, name.substring(prefix.length()), copy.topicId(), copy.partitionCount(), copy.configs());
-                    topics.add(new RelayedTopic(origin, peer, copies.aclPolicy() == AclPolicy.NO_AUTHORIZER));
-                }
-            }
-        }));
+        peers.getExports()
+                .forEach((peer, copies) -> copies.topics().forEach((name, copy) -> {
+                    for (String originSite : originSites) {
+                        String prefix = OriginPartition.getRemoteTopicName(originSite, "");
+                        if (name.startsWith(prefix) && name.length() > prefix.length()) {
+                            OriginTopic origin = new OriginTopic(
+                                    originSite,
+                                    name.substring(prefix.length()),
+                                    copy.topicId(),
+                                    copy.partitionCount(),
+                                    copy.configs());
+                            topics.add(new RelayedTopic(origin, peer, copies.aclPolicy() == AclPolicy.NO_AUTHORIZER));
+                        }
+                    }
+                }));
         return topics;
     }
 
@@ -99,14 +111,18 @@ public final class RelayedTopics {
 
     private void updateSubscriptions() {
         Map<String, WorkerInfo> connectedLeaders = origins.getConnectedLeaders();
-        Set<String> otherSites = new HashSet<>(connectedLeaders.isEmpty() ? List.of() : config.get().getOtherSites(site));
+        Set<String> otherSites = new HashSet<>(
+                connectedLeaders.isEmpty() ? List.of() : config.get().getOtherSites(site));
         otherSites.removeAll(connectedLeaders.keySet());
         unreachableCheckCounts.keySet().retainAll(otherSites);
-        otherSites.removeIf(origin -> unreachableCheckCounts.merge(origin, 1, Integer::sum) <= MIN_UNREACHABLE_CHECK_COUNT);
+        otherSites.removeIf(
+                origin -> unreachableCheckCounts.merge(origin, 1, Integer::sum) <= MIN_UNREACHABLE_CHECK_COUNT);
         unreachableOrigins = Set.copyOf(otherSites);
         // Release 023d4171 reports no policy, and would reject the connection.
         Map<String, SiteExports> exports = origins.getExports();
-        connectedLeaders.keySet().removeIf(peer -> exports.getOrDefault(peer, SiteExports.EMPTY).aclPolicy() == AclPolicy.UNKNOWN);
+        connectedLeaders
+                .keySet()
+                .removeIf(peer -> exports.getOrDefault(peer, SiteExports.EMPTY).aclPolicy() == AclPolicy.UNKNOWN);
         peers.setLeaders(otherSites.isEmpty() ? Map.of() : connectedLeaders);
     }
 }

@@ -65,7 +65,8 @@ public record SiteExports(
 
     /** Returns a list that has no ACLs. */
     static SiteExports createTopicList(Map<String, OriginTopic> topics, AclPolicy aclPolicy) {
-        return new SiteExports(topics, Set.of(), false, false, Map.of(), "", false, Set.of(), List.of(), List.of(), aclPolicy);
+        return new SiteExports(
+                topics, Set.of(), false, false, Map.of(), "", false, Set.of(), List.of(), List.of(), aclPolicy);
     }
 
     /** Returns all topics that a target should have, including the {@link #unexportedTopics}. */

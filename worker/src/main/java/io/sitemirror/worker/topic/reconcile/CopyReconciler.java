@@ -1,6 +1,5 @@
 package io.sitemirror.worker.topic.reconcile;
 
-import io.sitemirror.worker.topic.export.RelayedTopics.RelayedTopic;
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.status.Problem;
@@ -13,6 +12,7 @@ import io.sitemirror.worker.topic.catalog.CatalogEntry;
 import io.sitemirror.worker.topic.catalog.CatalogEntry.Copy;
 import io.sitemirror.worker.topic.catalog.CatalogEntry.Local;
 import io.sitemirror.worker.topic.catalog.CatalogState;
+import io.sitemirror.worker.topic.export.RelayedTopics.RelayedTopic;
 import io.sitemirror.worker.topic.export.SiteExports;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -69,7 +69,10 @@ final class CopyReconciler {
     }
 
     /** Runs one cycle. The stored origin topics stand in for a site that is absent from {@code exports}. */
-    void reconcileCopies(Map<String, SiteExports> exports, List<RelayedTopic> relayedTopics, Function<OriginTopic, Optional<Problem>> findRefusal) {
+    void reconcileCopies(
+            Map<String, SiteExports> exports,
+            List<RelayedTopic> relayedTopics,
+            Function<OriginTopic, Optional<Problem>> findRefusal) {
         context.store().synchronizeAdoptions();
         Map<String, ExpectedCopy> expectedCopies =
                 getExpectedCopies(context.store().getState(), exports);
@@ -198,17 +201,25 @@ final class CopyReconciler {
             OriginTopic topic = known.origin();
             if (topic.topicId().equals(origin.topicId())) {
                 int partitionCount = Math.max(topic.partitionCount(), origin.partitionCount());
-                expectedCopies.put(name, new ExpectedCopy(new OriginTopic(topic.site(), topic.name(), topic.topicId(), partitionCount, topic.configs()), true));
+                expectedCopies.put(
+                        name,
+                        new ExpectedCopy(
+                                new OriginTopic(
+                                        topic.site(), topic.name(), topic.topicId(), partitionCount, topic.configs()),
+                                true));
             }
-        } else if (relayed.unrestricted() || context.config().get().replication().isAclExempt(origin.name())) {
+        } else if (relayed.unrestricted()
+                || context.config().get().replication().isAclExempt(origin.name())) {
             expectedCopies.put(name, new ExpectedCopy(origin, true));
         } else {
             context.problems()
                     .report(
                             "copy_awaits_acls",
                             name,
-                            "Site " + relayed.peer() + " has this copy, but none is created at site " + context.site() + ", because the ACLs of site " + origin.site() + " are unknown.",
-                            "Restore site " + origin.site() + ", or give the copy its ACLs and list the topic in replication.acl-exempt-topics.");
+                            "Site " + relayed.peer() + " has this copy, but none is created at site " + context.site()
+                                    + ", because the ACLs of site " + origin.site() + " are unknown.",
+                            "Restore site " + origin.site()
+                                    + ", or give the copy its ACLs and list the topic in replication.acl-exempt-topics.");
         }
     }
 

@@ -1,7 +1,5 @@
 package io.sitemirror.worker.topic.reconcile;
 
-import io.sitemirror.worker.topic.export.RelayedTopics;
-
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.coordination.Membership;
 import io.sitemirror.worker.coordination.SiteAssignment;
@@ -25,6 +23,7 @@ import io.sitemirror.worker.topic.catalog.CatalogEntry.DeliveredOffsets;
 import io.sitemirror.worker.topic.catalog.CatalogStore;
 import io.sitemirror.worker.topic.export.ExportPublisher;
 import io.sitemirror.worker.topic.export.ExportSubscriptions;
+import io.sitemirror.worker.topic.export.RelayedTopics;
 import io.sitemirror.worker.topic.export.SiteExports;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -95,7 +94,8 @@ public final class TopicManager implements AutoCloseable {
         Transport relayTransport = new RelayTransport(context.site(), transport, eventLoop, membership);
         publisher = new ExportPublisher(relayTransport, eventLoop);
         subscriptions = new ExportSubscriptions(relayTransport, eventLoop, cycleRequests::release);
-        relayedTopics = new RelayedTopics(context.site(), context.config()::get, transport, eventLoop, subscriptions, cycleRequests::release);
+        relayedTopics = new RelayedTopics(
+                context.site(), context.config()::get, transport, eventLoop, subscriptions, cycleRequests::release);
         discovery = new TopicDiscovery(context);
         hiddenTopics = new HiddenTopicMonitor(context, admin);
         copyReconciler = new CopyReconciler(context, adopter);
@@ -245,7 +245,8 @@ public final class TopicManager implements AutoCloseable {
                 aclResult.policy()));
         discovery.applyListing(listing);
         if (isLeader()) {
-            copyReconciler.reconcileCopies(exports, relayedTopics.listTopics(), admission.createRefusalLookup(exports, aclResult));
+            copyReconciler.reconcileCopies(
+                    exports, relayedTopics.listTopics(), admission.createRefusalLookup(exports, aclResult));
             measureSizes();
         }
     }

@@ -1,8 +1,5 @@
 package io.sitemirror.worker.topic.reconcile;
 
-import io.sitemirror.worker.topic.export.RelayedTopics;
-import java.util.ArrayList;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -24,8 +21,10 @@ import io.sitemirror.worker.topic.TopicCatalog;
 import io.sitemirror.worker.topic.admin.InternalTopics;
 import io.sitemirror.worker.topic.admin.TopicAdmin;
 import io.sitemirror.worker.topic.catalog.CatalogStore;
+import io.sitemirror.worker.topic.export.RelayedTopics;
 import io.sitemirror.worker.topic.export.SiteExports;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -112,7 +111,8 @@ final class ReconcilerFixture implements AutoCloseable {
                     AclReconciler.Result acls = reconcileAcls();
                     exportedAcls = acls.exportedAcls().orElseThrow();
                     discovery.applyListing(listing);
-                    copyReconciler.reconcileCopies(exports, relayedTopics, admission.createRefusalLookup(exports, acls));
+                    copyReconciler.reconcileCopies(
+                            exports, relayedTopics, admission.createRefusalLookup(exports, acls));
                     context.problems().finishCycle();
                     assertions.run();
                 });

@@ -1,7 +1,5 @@
 package io.sitemirror.worker.topic.reconcile;
 
-import io.sitemirror.worker.topic.export.RelayedTopics;
-
 import static io.sitemirror.worker.testing.TestTopics.createAcl;
 import static io.sitemirror.worker.topic.admin.TopicAdmin.getResult;
 import static io.sitemirror.worker.topic.reconcile.ReconcilerFixture.TIMEOUT;
@@ -31,6 +29,7 @@ import io.sitemirror.worker.topic.TrimPolicy;
 import io.sitemirror.worker.topic.catalog.CatalogEntry;
 import io.sitemirror.worker.topic.catalog.CatalogLog;
 import io.sitemirror.worker.topic.catalog.CatalogStore;
+import io.sitemirror.worker.topic.export.RelayedTopics;
 import io.sitemirror.worker.topic.export.SiteExports;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
@@ -95,11 +94,11 @@ class TopicReconciliationIT {
 
     @Test
     void listOfAPeerOnlyAddsUnrestrictedTopicsAndPartitions() {
-        exportTopic("relayed-known", 2, Map.of());
-        Map<String, OriginTopic> listedTopics = exportTopic("relayed-deleted", 1, Map.of());
+        exportTopic("relayed-deleted", 1, Map.of());
         waitForCopy("north.relayed-deleted", 1);
-        listedTopics.remove("relayed-deleted");
-        harbor.runCyclesUntil(() -> assertThat(getCopy("north.relayed-deleted").exported()).isFalse());
+        exportTopic("relayed-known", 2, Map.of());
+        harbor.runCyclesUntil(
+                () -> assertThat(getCopy("north.relayed-deleted").exported()).isFalse());
 
         relayTopic("relayed-known", 3, false);
         relayTopic("relayed-deleted", 2, true);
@@ -110,7 +109,9 @@ class TopicReconciliationIT {
             waitForCopy("north.relayed-new", 1);
             waitForProblem("north.relayed-restricted", "the ACLs of site north are unknown");
             assertThat(getCopy("north.relayed-new").exported()).isTrue();
-            assertThat(getCopy("north.relayed-deleted")).returns(false, RemoteTopic::exported).returns(1, RemoteTopic::partitionCount);
+            assertThat(getCopy("north.relayed-deleted"))
+                    .returns(false, RemoteTopic::exported)
+                    .returns(1, RemoteTopic::partitionCount);
             assertThat(harbor.getCatalog().remoteTopics()).doesNotContainKey("north.relayed-restricted");
         } finally {
             harbor.relayedTopics.clear();
@@ -1035,7 +1036,8 @@ class TopicReconciliationIT {
     }
 
     private void relayTopic(String name, int partitionCount, boolean unrestricted) {
-        harbor.relayedTopics.add(new RelayedTopics.RelayedTopic(new OriginTopic("north", name, getOriginId(name), partitionCount, Map.of()), "east", unrestricted));
+        harbor.relayedTopics.add(new RelayedTopics.RelayedTopic(
+                new OriginTopic("north", name, getOriginId(name), partitionCount, Map.of()), "east", unrestricted));
     }
 
     private static Uuid getOriginId(String name) {
