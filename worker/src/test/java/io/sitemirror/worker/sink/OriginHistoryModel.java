@@ -149,8 +149,12 @@ final class OriginHistoryModel {
 
     /** Returns whether compaction has removed the first record of a leader epoch of the current history. */
     boolean hasCompactedEpochStart() {
-        return history.stream().filter(compactedNumbers::contains).map(records::get).anyMatch(record -> record.parent() != NO_PARENT
-                && records.get(record.parent()).coordinates().leaderEpoch() != record.coordinates().leaderEpoch());
+        return history.stream()
+                .filter(compactedNumbers::contains)
+                .map(records::get)
+                .anyMatch(record -> record.parent() != NO_PARENT
+                        && records.get(record.parent()).coordinates().leaderEpoch()
+                                != record.coordinates().leaderEpoch());
     }
 
     void compactCopy(ThreeSiteFixture.Site site) {

@@ -22,6 +22,7 @@ class SurvivorSimulationTest {
     private static final int EPISODE_COUNT = 3;
     private static final long CONVERGENCE_TIMEOUT_MS = 90_000;
     private static final boolean TRACE = Boolean.getBoolean("simulation.trace");
+    private static final List<Outcome> OUTCOMES = List.of(Outcome.values());
 
     private enum Outcome {
         STAYS_DARK,
@@ -86,7 +87,7 @@ class SurvivorSimulationTest {
             for (int episode = 0; episode < EPISODE_COUNT; episode++) {
                 delaysRequests = random.nextInt(3) == 0;
                 createLag();
-                Outcome outcome = Outcome.values()[random.nextInt(Outcome.values().length)];
+                Outcome outcome = OUTCOMES.get(random.nextInt(OUTCOMES.size()));
                 // A copy that has never started does not ask for former topics, so that deleting it removes their
                 // records.
                 fillPrevented |= outcome == Outcome.RECREATED && startedLate;

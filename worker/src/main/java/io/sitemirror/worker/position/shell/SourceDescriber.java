@@ -85,7 +85,9 @@ final class SourceDescriber {
                         .forEach(rewind -> summary.addAllEmptyRewoundRanges(
                                 reading.listRewoundRanges(row, rewind, targetName, false)));
             }
-            if (isReadHere(row.getTopic())) {
+            // This site may hold more than the target, although the group has only run elsewhere.
+            if (isReadHere(row.getTopic())
+                    || (row.isCommit() && !row.tracked().source.equals(scope.site()))) {
                 reading.addFormerTopicEnd(row, targetName, true);
                 if (hasUnreadLostTail(row)) {
                     summary.addUnreadLostTailTopics(targetName);
