@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.client.OriginPosition;
-import io.sitemirror.testing.KnownBug;
 import io.sitemirror.worker.offsetsync.ConvertedCommit;
 import java.time.Duration;
 import java.util.List;
@@ -69,7 +68,7 @@ class CatalogPublicationTest {
         NumberedLog copy = harbor.findLog(PARTITION);
         int index = copy.toIndex(
                 harbor.coordinator.fetchOffset(GROUP, copy.partition).offset());
-        KnownBug.expectFailure(
+        EngineChoice.expectLegacyFailure(
                 "early-checkpoint-holds-new-group",
                 "but was: 0",
                 () -> assertThat(index).isEqualTo(copy.getEndIndex()));

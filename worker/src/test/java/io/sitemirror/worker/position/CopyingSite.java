@@ -70,6 +70,7 @@ final class CopyingSite extends AbstractSite {
         super(mesh, name);
         this.mesh = mesh;
         cluster.getBrokers().setBrokerCount(BROKER_COUNT);
+        coordinator.storesTopicIds = name.equals("harbor");
     }
 
     @Override

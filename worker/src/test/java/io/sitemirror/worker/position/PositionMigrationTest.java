@@ -13,17 +13,25 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Starts workers on the logs that those of each earlier release wrote in the simulated mesh. Group billing is in a conflict
  * of North (503) and East (203). Group billing-1 ran at North up to 300, and was rewound to 120 at East.
+ *
+ * <p>Those of 023d4171 have three more groups. Members of billing-3 read the topics of North and East at North, and committed
+ * 40 in the first. billing-5 committed 700 and 70 there, and was deleted. billing-7 is at 600 in East's topic, whose copy at
+ * Harbor ends at 200.
  */
+@BothEngines
 class PositionMigrationTest {
     private final SimulatedMesh mesh = new SimulatedMesh(1, UnaryOperator.identity());
     private final SimulatedSite north = mesh.sites.get(0);
@@ -35,6 +43,7 @@ class PositionMigrationTest {
      */
     private void loadLogs(String release) throws IOException {
         mesh.sites.forEach(site -> site.setEndOffset("north", 1_000));
+        mesh.sites.forEach(site -> site.setEndOffset("east", site.equals(harbor) ? 200 : 1_000));
         mesh.sites.forEach(SimulatedSite::killWorkers);
         try (InputStream input = getClass().getResourceAsStream(release + "-logs.txt")) {
             new String(input.readAllBytes(), StandardCharsets.UTF_8)
@@ -47,20 +56,23 @@ class PositionMigrationTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"a0effeb", "a6ff76c"})
+    @ValueSource(strings = {"a0effeb", "a6ff76c", "023d4171"})
     void storedConflictLastsUntilItIsResolved(String release) throws IOException {
+        // That release has stored the rewind of billing-1 as an ambiguous one.
+        Predicate<String> isUnexplained =
+                kind -> !(release.equals("023d4171") && kind.equals("position_rewind_ambiguous"));
         loadLogs(release);
-        assertThat(harbor.getProblemKinds()).containsExactly("position_conflict");
+        assertThat(harbor.getProblemKinds()).filteredOn(isUnexplained).containsExactly("position_conflict");
         assertThat(commitAndFetch(north, "billing", 600)).containsExactly(600L, 203L, 203L);
 
         north.resolveConflicts("billing");
 
         assertThat(commitAndFetch(north, "billing", 700)).containsOnly(700L);
-        assertThat(harbor.getProblemKinds()).isEmpty();
+        assertThat(harbor.getProblemKinds()).filteredOn(isUnexplained).isEmpty();
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"a0effeb", "a6ff76c"})
+    @ValueSource(strings = {"a0effeb", "a6ff76c", "023d4171"})
     void storedRewindSupersedesTheHigherCommitBeforeIt(String release) throws IOException {
         loadLogs(release);
         assertThat(mesh.sites)
@@ -72,7 +84,7 @@ class PositionMigrationTest {
 
     /** Only the stored state has these checkpoints, because no other site is reachable. */
     @ParameterizedTest
-    @ValueSource(strings = {"a0effeb", "a6ff76c"})
+    @ValueSource(strings = {"a0effeb", "a6ff76c", "023d4171"})
     void storedCheckpointsRestoreDeletedTranslations(String release) throws IOException {
         mesh.isolateSite(harbor);
         loadLogs(release);
@@ -83,6 +95,50 @@ class PositionMigrationTest {
 
         assertThat(harbor.fetchPosition("billing", "north")).isEqualTo(203);
         assertThat(harbor.fetchPosition("billing-1", "north")).isEqualTo(120);
+    }
+
+    @Test
+    void storedSeedsRemainAndExtendToANewPartition() throws IOException {
+        mesh.isolateSite(harbor);
+        loadLogs("023d4171");
+        assertThat(fetchPositions("billing-3", "east")).containsExactly(-1L, 0L, 0L);
+
+        harbor.coordinator.commitOffset("billing-3", harbor.getPartition("east"), null);
+        harbor.setPartitionCount(2);
+        mesh.advanceSeconds(5);
+
+        assertThat(harbor.fetchPosition("billing-3", "east")).isZero();
+        assertThat(harbor.coordinator
+                        .fetchOffset("billing-3", new TopicPartition("east.orders", 1))
+                        .offset())
+                .isEqualTo(harbor.getShift("east"));
+    }
+
+    @Test
+    void storedDeletionIsNotUndoneAndARestartSupersedesIt() throws IOException {
+        loadLogs("023d4171");
+        assertThat(fetchPositions("billing-5", "north")).containsExactly(-1L, 700L, 700L);
+
+        assertThat(commitAndFetch(north, "billing-5", 10)).containsOnly(10L);
+        assertThat(fetchPositions("billing-5", "east")).containsExactly(-1L, 0L, 0L);
+    }
+
+    @Test
+    void storedClampedPositionFollowsItsCopyWithoutItsSource() throws IOException {
+        mesh.isolateSite(harbor);
+        loadLogs("023d4171");
+        assertThat(harbor.fetchPosition("billing-7", "east")).isEqualTo(200);
+
+        harbor.setEndOffset("east", 1_000);
+        mesh.advanceSeconds(5);
+
+        assertThat(harbor.fetchPosition("billing-7", "east")).isEqualTo(600);
+    }
+
+    private List<Long> fetchPositions(String group, String origin) {
+        return mesh.sites.stream()
+                .map(site -> site.fetchPosition(group, origin))
+                .toList();
     }
 
     private List<Long> commitAndFetch(SimulatedSite source, String group, long position) {

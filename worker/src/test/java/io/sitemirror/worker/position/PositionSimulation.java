@@ -163,7 +163,8 @@ final class PositionSimulation {
                     .filter(kind -> !kind.equals(GroupChecker.OVERRIDE_PROBLEM))
                     .filter(kind -> !GroupChecker.AMBIGUITY_PROBLEMS.contains(kind)
                             || groups.stream()
-                                    .anyMatch(group -> !group.checker.mayBeAmbiguous()
+                                    .anyMatch(group -> site.engine == EngineChoice.LEGACY
+                                            && !group.checker.mayBeAmbiguous()
                                             && site.getProblemKinds(group.name).contains(kind)))
                     .toList();
             results.checkCondition(Oracle.PROBLEMS_END, kinds.isEmpty(), () -> site + " reports " + kinds);

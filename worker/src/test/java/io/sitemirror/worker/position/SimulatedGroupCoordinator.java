@@ -30,6 +30,7 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.CoordinatorNotAvailableException;
 import org.apache.kafka.common.errors.GroupAuthorizationException;
 import org.apache.kafka.common.errors.OffsetMetadataTooLarge;
@@ -70,6 +71,9 @@ final class SimulatedGroupCoordinator {
 
     private long busyUntilNanos = Long.MIN_VALUE;
 
+    /** Whether a plain commit has its topic ID, as from Kafka 4.3 on. */
+    boolean storesTopicIds;
+
     private final Map<Key, Entry> offsets = new HashMap<>();
     private final Map<Long, Map<Key, Entry>> openTransactions = new HashMap<>();
     private final Set<ProducerIdentity> pendingVerifications = new HashSet<>();
@@ -97,7 +101,15 @@ final class SimulatedGroupCoordinator {
 
     /** Commits as an application; null removes the offset. */
     void commitOffset(String group, TopicPartition partition, @Nullable OffsetAndMetadata offset) {
-        getLog(GroupRecord.TOPIC, group).appendRecords(List.of(createCommit(group, partition, offset)));
+        SimulatedLog log = storesTopicIds ? cluster.getLog(partition) : null;
+        LogRecord record = CoordinatorRecords.createCommit(
+                group,
+                partition,
+                offset,
+                4,
+                clock.getCurrentTimeMillis(),
+                log == null ? Uuid.ZERO_UUID : log.getTopicId());
+        getLog(GroupRecord.TOPIC, group).appendRecords(List.of(record));
     }
 
     /** Commits in an application's transaction, and returns the function that commits or aborts it. */

@@ -1,6 +1,7 @@
 package io.sitemirror.worker.kafka.group;
 
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
 /** The part of a {@code __consumer_offsets} record that matters for mirroring positions. */
@@ -10,9 +11,24 @@ public sealed interface GroupRecord {
 
     String group();
 
-    /** A committed offset. {@code leaderEpoch} is -1 if the commit has none. */
-    record OffsetCommit(String group, TopicPartition partition, long offset, int leaderEpoch, String metadata)
-            implements GroupRecord {}
+    /**
+     * A committed offset.
+     *
+     * @param leaderEpoch -1 if the commit has none
+     * @param topicId that of the partition's topic, or null. Brokers store it for plain commits from Kafka 4.3 on
+     */
+    record OffsetCommit(
+            String group,
+            TopicPartition partition,
+            long offset,
+            int leaderEpoch,
+            String metadata,
+            @Nullable Uuid topicId)
+            implements GroupRecord {
+        public OffsetCommit(String group, TopicPartition partition, long offset, int leaderEpoch, String metadata) {
+            this(group, partition, offset, leaderEpoch, metadata, null);
+        }
+    }
 
     /** An offset expired, or was deleted by itself, with its group or with its topic. The log does not say which. */
     record OffsetRemoval(String group, TopicPartition partition) implements GroupRecord {}

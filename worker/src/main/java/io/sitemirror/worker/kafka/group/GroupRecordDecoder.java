@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.function.Function;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.jspecify.annotations.Nullable;
 
@@ -87,7 +88,26 @@ public final class GroupRecordDecoder {
         FieldReader value = new FieldReader(valueBytes);
         short version = value.readVersion(FIRST_FLEXIBLE_CLASSIC_VERSION);
         return new GroupRecord.OffsetCommit(
-                group, partition, value.readLong(), version >= 3 ? value.readInt() : -1, value.readText());
+                group,
+                partition,
+                value.readLong(),
+                version >= 3 ? value.readInt() : -1,
+                value.readText(),
+                decodeTopicId(value));
+    }
+
+    /** Reads what follows a commit's metadata. Tagged fields are in ascending order, and the topic ID has tag 0. */
+    private static @Nullable Uuid decodeTopicId(FieldReader value) {
+        if (!value.flexible) {
+            return null;
+        }
+        value.skipBytes(Long.BYTES); // commitTimestamp
+        if (value.readUnsignedVarint() == 0 || value.readUnsignedVarint() != 0) {
+            return null;
+        }
+        value.readUnsignedVarint(); // size
+        Uuid topicId = value.readUuid();
+        return topicId.equals(Uuid.ZERO_UUID) ? null : topicId;
     }
 
     private static GroupRecord decodeChange(

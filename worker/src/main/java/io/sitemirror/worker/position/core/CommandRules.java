@@ -1,6 +1,7 @@
 package io.sitemirror.worker.position.core;
 
 import io.sitemirror.worker.position.core.Position.Flag;
+import io.sitemirror.worker.position.model.VersionVector;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -54,6 +55,17 @@ final class CommandRules {
     /** Makes {@code checkpoint}, one of any site, this site's checkpoint in a lineage that supersedes all others. */
     static void supersedeAll(GroupUpdate update, Position position, Checkpoint checkpoint, long timeMs) {
         Version version = CommitRules.createSupersedingVersion(update, position, timeMs);
+        Lineage lineage = version.lineage();
+        if (lineage.starts().size() > 1) {
+            // A worker of 023d4171 knows one start per lineage. It ends a conflict only at a counter of each
+            // participant's
+            // site that has reached its run counter, which is one above the revision.
+            VersionVector rewinds = lineage.rewinds();
+            for (Checkpoint other : position.checkpoints) {
+                rewinds = rewinds.raiseCounter(other.getSite(), other.version().revision() + 1);
+            }
+            version = version.withLineage(new Lineage(lineage.generation(), lineage.starts(), rewinds));
+        }
         CheckpointRules.putCheckpoint(
                 update, position, new Checkpoint(version, checkpoint.progress(), checkpoint.metadata(), 0));
         position.unclamped = null;

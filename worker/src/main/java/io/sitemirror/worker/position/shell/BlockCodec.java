@@ -106,7 +106,10 @@ record BlockCodec(List<String> topics, List<VersionEntry> versions, List<Uuid> t
             position.flags = stored.getFlags();
             position.recordTimestampMs = stored.getRecordTimestampMs();
         } else {
-            LegacyConverter.convertPosition(stored, position, site, timeMs);
+            boolean ownRetired = checkpoints.entrySet().stream()
+                    .anyMatch(entry -> entry.getKey().getSite().equals(site)
+                            && entry.getValue().retired());
+            LegacyConverter.convertPosition(stored, position, site, ownRetired, timeMs);
         }
         return position;
     }

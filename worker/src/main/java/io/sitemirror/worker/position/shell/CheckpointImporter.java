@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** Merges what other sites send, and collects the positions that the exports may have to relay or return. */
 final class CheckpointImporter {
     private final GroupTable table;
+    private final AdvanceRunner advances;
     private final OffsetTranslator offsets;
     private final PlanRunner planner;
     private Set<TrackedPosition> changedPositions = new LinkedHashSet<>();
@@ -27,8 +28,9 @@ final class CheckpointImporter {
     private Map<String, Set<TrackedPosition>> publishedReturns = Map.of();
     private boolean lookupStarted;
 
-    CheckpointImporter(GroupTable table, OffsetTranslator offsets, PlanRunner planner) {
+    CheckpointImporter(GroupTable table, AdvanceRunner advances, OffsetTranslator offsets, PlanRunner planner) {
         this.table = table;
+        this.advances = advances;
         this.offsets = offsets;
         this.planner = planner;
     }
@@ -59,9 +61,12 @@ final class CheckpointImporter {
         if (checkpoint == null || position == null) {
             return;
         }
-        int changes = table.applyEvent(
-                group,
-                new GroupEvent.CheckpointReceived(position.partition, checkpoint, table.clock.getCurrentTimeMillis()));
+        int changes = advances.tryReceive(position, checkpoint)
+                ? GroupListener.STORE
+                : table.applyEvent(
+                        group,
+                        new GroupEvent.CheckpointReceived(
+                                position.partition, checkpoint, table.clock.getCurrentTimeMillis()));
         if ((changes & GroupListener.RETURN) != 0 && sender.equals(checkpoint.getSite())) {
             outdatedPositions
                     .computeIfAbsent(sender, unused -> new LinkedHashSet<>())
@@ -112,7 +117,7 @@ final class CheckpointImporter {
         table.applyEvent(
                 group,
                 new GroupEvent.FactsReceived(LegacyConverter.deriveFacts(
-                        group, partition.topic(), entry, committed, table.clock.getCurrentTimeMillis())));
+                        group, partition.topic(), entry, committed, known, table.clock.getCurrentTimeMillis())));
         return checkpoint;
     }
 }

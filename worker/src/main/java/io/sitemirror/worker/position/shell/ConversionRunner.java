@@ -123,6 +123,7 @@ final class ConversionRunner {
             table.suspendPosition(position);
         }
         if (!isWaiting(position)) {
+            position.commitTopicId = group.needsConversion(position.index) ? position.commitTopicId : null;
             endWait(position);
             return;
         }

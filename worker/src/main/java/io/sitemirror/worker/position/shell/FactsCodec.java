@@ -72,6 +72,11 @@ final class FactsCodec {
                         .boxed()
                         .toList())
                 .addAllOtherRunTopics(StateFormat.selectStoredTopics(otherRunTopics, partitions))
+                .addAllDroppedTopics(StateFormat.selectStoredTopics(
+                        local.runTopics.stream()
+                                .filter(topic -> !group.lastTopics.contains(topic))
+                                .collect(Collectors.toSet()),
+                        partitions))
                 .addAllRunPatterns(new TreeSet<>(group.runPatterns))
                 .setSubscriptionCompacted(local.subscriptionCompacted)
                 .setStartTimeMs(local.startTimeMs)

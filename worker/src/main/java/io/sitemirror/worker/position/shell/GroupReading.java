@@ -9,6 +9,7 @@ import io.sitemirror.worker.offsetsync.OriginGap;
 import io.sitemirror.worker.position.core.Checkpoint;
 import io.sitemirror.worker.position.core.GroupFacts;
 import io.sitemirror.worker.position.core.LocalFacts;
+import io.sitemirror.worker.position.core.OffsetPlan;
 import io.sitemirror.worker.position.core.OffsetPlanner;
 import io.sitemirror.worker.position.core.Position;
 import io.sitemirror.worker.position.core.Selection;
@@ -82,7 +83,7 @@ final class GroupReading {
         local = group.readLocalFacts();
         scope = group.owner.getScope();
         logs = new LogInspector(scope, offsets);
-        rows = group.listTracked().stream().map(GroupReading::readRow).toList();
+        rows = group.listTracked().stream().map(this::readRow).toList();
         readTopics = new HashSet<>(local.runTopics);
         readTopics.addAll(group.getFacts().topics());
         for (Row row : rows) {
@@ -277,17 +278,25 @@ final class GroupReading {
         return topic == null ? null : new OriginPosition(topic.originId(), OriginPosition.UNKNOWN_EPOCH, 0);
     }
 
-    private static Row readRow(TrackedPosition tracked) {
+    private Row readRow(TrackedPosition tracked) {
         Position position = tracked.readPosition();
         Selection selection = Selection.of(position.listVersions(), tracked.group.getSettings());
         List<Checkpoint> checkpoints = position.listCheckpoints(tracked.source);
-        Checkpoint current = checkpoints.stream()
-                .min(Comparator.comparing(
-                                (Checkpoint checkpoint) -> !selection.winners().contains(checkpoint.version()))
-                        .thenComparingLong(
-                                checkpoint -> checkpoint.progress().position().offset()))
-                .orElse(null);
+        // A site has several checkpoints only after concurrent rewinds, or after it has lost its state.
+        Checkpoint current = checkpoints.size() > 1 ? findPlannedCheckpoint(tracked, position) : null;
+        if (current == null) {
+            current = checkpoints.stream()
+                    .min(Comparator.comparing(checkpoint -> !selection.winners().contains(checkpoint.version())))
+                    .orElse(null);
+        }
         return new Row(tracked, position, selection, current);
+    }
+
+    private @Nullable Checkpoint findPlannedCheckpoint(TrackedPosition tracked, Position position) {
+        return OffsetPlanner.planOffset(group, tracked.index, view.select(tracked)) instanceof OffsetPlan.Keep keep
+                        && keep.translation() != null
+                ? keep.translation().checkpoint()
+                : position.findConvertedCheckpoint(tracked.source);
     }
 
     /** The checkpoints of an expired or deleted offset remain for a while, but are not translated. */

@@ -129,7 +129,7 @@ final class GroupTable implements GroupListener {
         positionsByPartition.forEach((partition, positions) -> {
             if (changedTopics.contains(partition.topic())) {
                 for (TrackedPosition position : positions) {
-                    requestEvaluation(position);
+                    invalidatePosition(position);
                     positionsToExport.add(position.group.factsEntry);
                     positionsToExport.add(position);
                     groupsToSeed.add(position.group);
@@ -152,6 +152,7 @@ final class GroupTable implements GroupListener {
     }
 
     void updateSettings(TrackedGroup group) {
+        group.listTracked().forEach(position -> position.prepared = false);
         applyEvent(group, new GroupEvent.SettingsChanged(createSettings(group.getName(), group.isShareGroup())));
     }
 
@@ -207,6 +208,12 @@ final class GroupTable implements GroupListener {
                 positionsToConvert.add(position);
             }
         }
+    }
+
+    /** Evaluates {@code position} without the fast path, because any earlier result of the catalog or a lookup may be wrong. */
+    void invalidatePosition(TrackedPosition position) {
+        position.prepared = false;
+        requestEvaluation(position);
     }
 
     /** Suspends a position until the offset translator reports a change of its partition. */

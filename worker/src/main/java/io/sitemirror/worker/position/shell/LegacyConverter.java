@@ -62,7 +62,11 @@ final class LegacyConverter {
     static Lineage convertLineage(Lineage lineage, List<Checkpoint> known) {
         List<Long> starts = new ArrayList<>(lineage.starts());
         for (Checkpoint other : known) {
-            for (long startId : other.getLineage().starts()) {
+            Lineage otherLineage = other.getLineage();
+            if (otherLineage.starts().size() > 1 && !lineage.lacksRewind(otherLineage)) {
+                starts.addAll(otherLineage.starts());
+            }
+            for (long startId : lineage.starts().isEmpty() ? List.<Long>of() : otherLineage.starts()) {
                 long startSeconds = TimeUnit.MILLISECONDS.toSeconds(startId >> Short.SIZE);
                 if (lineage.rewinds().counters().entrySet().stream()
                         .anyMatch(counter -> (char) counter.getKey().hashCode() == (char) startId
@@ -78,8 +82,10 @@ final class LegacyConverter {
      * Returns the facts that {@code entry}, a version in {@code topic}, shows.
      *
      * @param committed whether the version shows a new commit, which acknowledges the group's deletions
+     * @param others the position's checkpoints. A deletion counts only if it supersedes those of the other sites
      */
-    static GroupFacts deriveFacts(Group group, String topic, VersionEntry entry, boolean committed, long timeMs) {
+    static GroupFacts deriveFacts(
+            Group group, String topic, VersionEntry entry, boolean committed, List<Checkpoint> others, long timeMs) {
         GroupFacts known = group.getFacts();
         LegacyDetails legacy = entry.legacy();
         boolean liveCommit = !legacy.retired() && !entry.version().seed();
@@ -96,7 +102,13 @@ final class LegacyConverter {
         if (!legacy.retired() && (legacy.patterns() != null || entry.version().seed())) {
             facts.addTopics(topic);
         }
-        if (legacy.deletionTimeMs() != 0 && !legacy.topicDeleted()) {
+        if (legacy.deletionTimeMs() != 0
+                && !legacy.topicDeleted()
+                && others.stream()
+                        .allMatch(other -> other.getSite().equals(entry.site())
+                                || other.version().fallback()
+                                || other.getLineage()
+                                        .lacksRewind(entry.version().lineage()))) {
             facts.putDeletions(entry.site(), legacy.deletionTimeMs());
         }
         if (committed && liveCommit && !legacy.passive()) {
@@ -110,9 +122,11 @@ final class LegacyConverter {
         GroupFacts facts = group.getFacts();
         boolean own = site.equals(group.getSettings().site());
         boolean subscribed = facts.traits().contains(GroupFacts.Trait.SUBSCRIBES);
-        boolean retired = own
-                && !position.hasFlag(Flag.REMOVAL_UNCHECKED)
-                && (position.state == State.EXPIRED || (position.state == State.DELETED && facts.hasPendingDeletion()));
+        boolean deleted = facts.deletions().getCounter(site)
+                > facts.acknowledgedDeletions().getCounter(site);
+        boolean removed = !position.hasFlag(Flag.REMOVAL_UNCHECKED)
+                && (position.state == State.EXPIRED || (position.state == State.DELETED && deleted));
+        boolean retired = own ? removed : deleted;
         return new LegacyDetails(
                 false,
                 subscribed ? facts.patterns().stream().sorted().toList() : null,
@@ -121,11 +135,12 @@ final class LegacyConverter {
                 own && position.hasTranslation(),
                 retired,
                 false,
-                retired && position.state == State.DELETED ? facts.deletions().getCounter(site) : 0);
+                retired && deleted ? facts.deletions().getCounter(site) : 0);
     }
 
-    /** Sets the state and the flags of a {@code position} that such a worker has stored. Its other fields are set. */
-    static void convertPosition(StoredPositionBlock.Position stored, Position position, String site, long timeMs) {
+    /** Sets the state and the flags of a {@code position} that such a worker has stored. Its other fields are set. {@code ownRetired} tells whether the checkpoint of {@code site} is retired. */
+    static void convertPosition(
+            StoredPositionBlock.Position stored, Position position, String site, boolean ownRetired, long timeMs) {
         boolean hasOffset = stored.getCommittedOffset() >= 0;
         boolean own = hasOffset && !stored.getImported();
         if (!stored.hasLineageIndex()) {
@@ -138,7 +153,7 @@ final class LegacyConverter {
         position.lineage = convertLineage(position.lineage, position.checkpoints);
         if (hasOffset) {
             position.state = own ? State.COMMITTED : State.TRANSLATED;
-        } else if (stored.getRemovalPending()) {
+        } else if (stored.getRemovalPending() || ownRetired) {
             position.state = State.DELETED;
         }
         long timestampMs = own

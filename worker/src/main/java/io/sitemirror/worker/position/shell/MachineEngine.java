@@ -75,6 +75,7 @@ public final class MachineEngine implements ShardEngine {
     private final GroupTable table;
     private final SiteReachability reachability;
     private final PartitionView view;
+    private final AdvanceRunner advances;
     private final ConversionRunner converter;
     private final SeedRunner seeder;
     private final PlanRunner planner;
@@ -101,10 +102,11 @@ public final class MachineEngine implements ShardEngine {
                 position -> positionSummary.setState(position, TranslationState.NONE, ""));
         reachability = new SiteReachability(context);
         view = new PartitionView(table, offsets, reachability);
+        advances = new AdvanceRunner(table, view);
         converter = new ConversionRunner(table, view);
         seeder = new SeedRunner(table, reachability);
-        planner = new PlanRunner(table, view, summary, new ReplayChecker(context.session(), table));
-        importer = new CheckpointImporter(table, offsets, planner);
+        planner = new PlanRunner(table, view, advances, summary, new ReplayChecker(context.session(), table));
+        importer = new CheckpointImporter(table, advances, offsets, planner);
         timer = new GroupTimer(table);
         codec = new TableCodec(table);
     }
@@ -118,7 +120,7 @@ public final class MachineEngine implements ShardEngine {
 
     @Override
     public OffsetsListener<?> createListener(long knownEndOffset) {
-        return new RecordApplier(table, knownEndOffset, stateMissing, () -> replaying);
+        return new RecordApplier(table, advances, knownEndOffset, stateMissing, () -> replaying);
     }
 
     @Override
@@ -240,7 +242,7 @@ public final class MachineEngine implements ShardEngine {
     @Override
     public void invalidatePartitions(Set<TopicPartition> partitions) {
         converter.addPartitions(partitions);
-        partitions.forEach(partition -> table.getPositions(partition).forEach(table::requestEvaluation));
+        partitions.forEach(partition -> table.getPositions(partition).forEach(table::invalidatePosition));
     }
 
     @Override

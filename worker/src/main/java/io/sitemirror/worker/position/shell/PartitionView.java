@@ -102,6 +102,11 @@ final class PartitionView implements LogView {
 
     @Override
     public long getObservedCreationTimeMs() {
+        Uuid topicId = getPosition().commitTopicId;
+        if (topicId != null) {
+            // The commit's record shows on which side of the creation it is.
+            return topicId.equals(table.getScope().findLocalTopicId(getPartition())) ? -1 : Long.MAX_VALUE;
+        }
         return table.knownTopics.getObservedCreationTimeMs(getPartition().topic());
     }
 

@@ -77,6 +77,7 @@ final class PlanRunner implements WritePlanner {
     private final TrackedQueue deferredPositions = new TrackedQueue(Purpose.RETRY_DEFERRED);
     private final TrackedQueue rejectedPositions = new TrackedQueue(Purpose.RETRY_REJECTED);
     private final GroupTable table;
+    private final AdvanceRunner advances;
     private final PartitionView view;
     private final PositionSummary summary;
     private final ReplayChecker replayChecker;
@@ -88,8 +89,14 @@ final class PlanRunner implements WritePlanner {
     private long retryNanos = Long.MIN_VALUE;
     private long rejectionRetryNanos = Long.MIN_VALUE;
 
-    PlanRunner(GroupTable table, PartitionView view, PositionSummary summary, ReplayChecker replayChecker) {
+    PlanRunner(
+            GroupTable table,
+            PartitionView view,
+            AdvanceRunner advances,
+            PositionSummary summary,
+            ReplayChecker replayChecker) {
         this.table = table;
+        this.advances = advances;
         this.view = view;
         this.summary = summary;
         this.replayChecker = replayChecker;
@@ -176,8 +183,14 @@ final class PlanRunner implements WritePlanner {
             table.requestEvaluation(position);
             return;
         }
-        table.applyEvent(position.group, new GroupEvent.TranslationConfirmed(position.partition, translation));
-        summary.setTranslation(position, translation);
+        if (position.advance == null) {
+            table.applyEvent(position.group, new GroupEvent.TranslationConfirmed(position.partition, translation));
+            summary.setTranslation(position, translation);
+            advances.preparePosition(position);
+        } else {
+            position.advance = null;
+            summary.setAdvance(position, translation);
+        }
     }
 
     /**
@@ -189,6 +202,7 @@ final class PlanRunner implements WritePlanner {
         Write write = (Write) planned;
         TrackedPosition position = write.position();
         Translation translation = write.translation();
+        position.advance = null;
         if (translation != null
                 && position.state == TranslationState.CLAMPED
                 && translation.local().kind() == LocalPosition.Kind.CLAMPED
@@ -265,6 +279,14 @@ final class PlanRunner implements WritePlanner {
     }
 
     private @Nullable Write planPosition(TrackedPosition position) {
+        Translation advance = advances.planAdvance(position);
+        if (advance != null) {
+            position.clamped = advance.local().isBeyondCopy();
+            if (position.clamped) {
+                table.suspendPosition(position);
+            }
+            return createWrite(position, advance);
+        }
         OffsetPlan plan = OffsetPlanner.planOffset(position.group, position.index, view.select(position));
         for (int count = 0; count < MAX_PREPARATION_COUNT && plan instanceof OffsetPlan.Prepare prepare; count++) {
             table.applyEvent(position.group, prepare.event());
@@ -290,6 +312,10 @@ final class PlanRunner implements WritePlanner {
             return createWrite(position, translation);
         } else {
             summary.setTranslation(position, translation);
+        }
+        if (plan instanceof OffsetPlan.Keep) {
+            position.rewriteDue = false;
+            advances.preparePosition(position);
         }
         return null;
     }

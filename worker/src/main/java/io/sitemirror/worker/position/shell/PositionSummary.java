@@ -89,6 +89,12 @@ final class PositionSummary {
         }
     }
 
+    /** Like {@link #setTranslation} for an advance of the fast path, which changes no conflict or rewind. */
+    void setAdvance(TrackedPosition position, Translation translation) {
+        setUnvalidated(position, false);
+        changeState(position, translation.getState(), translation.getSource());
+    }
+
     void setState(TrackedPosition position, TranslationState state, String source) {
         changeState(position, state, source);
         Position content = state == TranslationState.NONE ? null : position.readPosition();

@@ -11,11 +11,13 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the records of {@code __consumer_offsets} into events. */
 final class RecordApplier implements OffsetsListener<TrackedPosition> {
     private final GroupTable table;
+    private final AdvanceRunner advances;
     private final long knownEndOffset;
     private final boolean stateMissing;
     private final BooleanSupplier isReplaying;
@@ -26,8 +28,14 @@ final class RecordApplier implements OffsetsListener<TrackedPosition> {
      * @param knownEndOffset the commits that took effect before it are in the checkpoints already
      * @param stateMissing whether the shard had no stored state
      */
-    RecordApplier(GroupTable table, long knownEndOffset, boolean stateMissing, BooleanSupplier isReplaying) {
+    RecordApplier(
+            GroupTable table,
+            AdvanceRunner advances,
+            long knownEndOffset,
+            boolean stateMissing,
+            BooleanSupplier isReplaying) {
         this.table = table;
+        this.advances = advances;
         this.knownEndOffset = knownEndOffset;
         this.stateMissing = stateMissing;
         this.isReplaying = isReplaying;
@@ -59,6 +67,13 @@ final class RecordApplier implements OffsetsListener<TrackedPosition> {
         GroupRecord.OffsetCommit commit = logged.commit();
         TopicPartition partition = position.partition;
         boolean provisional = stateMissing && logged.historical();
+        if (effectiveOffset >= knownEndOffset
+                && !logged.historical()
+                && (translation
+                        ? advances.tryConfirm(position, logged)
+                        : advances.tryCommit(position, logged, effectiveOffset != logged.recordOffset()))) {
+            return;
+        }
         GroupEvent event;
         if (effectiveOffset < knownEndOffset) {
             long offset = commit.offset() == PendingCommit.LOG_START ? 0 : commit.offset();
@@ -87,7 +102,20 @@ final class RecordApplier implements OffsetsListener<TrackedPosition> {
                     provisional,
                     findAdoption(partition, commit.offset()));
         }
+        Uuid topicId = event instanceof GroupEvent.Committed && commit.offset() >= 0 && !position.removed
+                ? commit.topicId()
+                : null;
+        if (topicId != null && !topicId.equals(position.readPosition().topicId)) {
+            table.applyEvent(position.group, new GroupEvent.TopicChecked(partition, topicId));
+        }
         table.applyEvent(position.group, event);
+        position.commitTopicId = topicId;
+        if (topicId != null) {
+            // The record replaces the check of the catalog, unless that has another topic.
+            position.topicCheckNanos = topicId.equals(table.getScope().findLocalTopicId(partition))
+                    ? TrackedPosition.NO_TIME
+                    : table.clock.getNanoTime();
+        }
         if (!translation && !commit.metadata().isEmpty()) {
             detectStatefulStreams(position.group, commit.metadata());
         }
@@ -127,6 +155,7 @@ final class RecordApplier implements OffsetsListener<TrackedPosition> {
             group.joinTimeMs = timeMs;
             group.runPatterns = Set.of();
         }
+        group.lastTopics = topics.isEmpty() ? group.lastTopics : Set.copyOf(topics);
         group.addRunPatterns();
         table.factsToStore.add(group);
         // The stored facts reflect a record that is read again.

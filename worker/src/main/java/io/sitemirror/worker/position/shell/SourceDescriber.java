@@ -177,7 +177,7 @@ final class SourceDescriber {
             String targetName = findTargetName(topic);
             if (targetName == null
                     || currentTopics.contains(targetName)
-                    || local.runTopics.contains(targetName)
+                    || reading.group.lastTopics.contains(targetName)
                     || patterns.stream().anyMatch(pattern -> pattern.matches(targetName))) {
                 continue;
             }
@@ -230,7 +230,8 @@ final class SourceDescriber {
 
     /** A stopped group's subscription may predate {@code otherTopic}; another site's commits then show the pattern. */
     private boolean readsBothTopics(String topic, String otherTopic) {
-        return local.runTopics.contains(otherTopic)
+        Set<String> lastTopics = reading.group.lastTopics;
+        return (lastTopics.contains(topic) ? lastTopics : local.runTopics).contains(otherTopic)
                 || (local.memberTopics.isEmpty()
                         && !Collections.disjoint(
                                 committingSitesByTopic.getOrDefault(topic, Set.of()),

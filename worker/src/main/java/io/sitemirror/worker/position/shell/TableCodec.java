@@ -137,6 +137,12 @@ final class TableCodec {
         }
         group.addRunPatterns();
         stored.blocks.values().forEach(block -> convertLocalFacts(block, local));
+        Set<String> droppedTopics = stored.facts == null ? Set.of() : Set.copyOf(stored.facts.getDroppedTopicsList());
+        group.lastTopics = memberTopics.isEmpty()
+                ? local.runTopics.stream()
+                        .filter(topic -> !droppedTopics.contains(topic))
+                        .collect(Collectors.toUnmodifiableSet())
+                : Set.copyOf(memberTopics);
         table.applyEvent(
                 group,
                 new GroupEvent.GroupLoaded(
@@ -171,7 +177,7 @@ final class TableCodec {
             local.startTimeMs = block.getGroupStartTimeMs() > 0 ? block.getGroupStartTimeMs() : local.startTimeMs;
             local.seeded |= block.getGroupSeeded();
             local.movedAway = !position.getLastActiveSite();
-            local.hasRemovals |= position.getRemovalPending();
+            local.hasRemovals |= position.getCommittedOffset() < 0 && position.getRecordOffset() >= 0;
             boolean subscribed = position.getCheckpointsList().stream()
                     .map(entry -> block.getGenerations(entry.getGenerationIndex()))
                     .anyMatch(
@@ -213,7 +219,12 @@ final class TableCodec {
                         table.applyEvent(
                                 group,
                                 new GroupEvent.FactsReceived(LegacyConverter.deriveFacts(
-                                        group, position.partition.topic(), version, false, timeMs)));
+                                        group,
+                                        position.partition.topic(),
+                                        version,
+                                        false,
+                                        position.checkpoints,
+                                        timeMs)));
                     }
                 }
             }

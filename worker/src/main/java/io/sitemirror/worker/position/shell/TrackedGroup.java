@@ -51,7 +51,10 @@ final class TrackedGroup extends Group {
     /** When the current or last members first joined, or 0. They then compared all topics with their patterns. */
     long joinTimeMs;
 
-    /** The broker-side patterns of all members since then. */
+    /** The topics of the current or last members. */
+    Set<String> lastTopics = Set.of();
+
+    /** The broker-side patterns of all members since {@link #joinTimeMs}. */
     Set<String> runPatterns = Set.of();
 
     /** When a local checkpoint last changed, or the group was loaded. */

@@ -1,12 +1,14 @@
 package io.sitemirror.worker.position.shell;
 
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.position.core.FastPath;
 import io.sitemirror.worker.position.core.GroupListener;
 import io.sitemirror.worker.position.core.Position;
 import io.sitemirror.worker.position.model.TranslationState;
 import io.sitemirror.worker.position.session.ShardPosition;
 import java.util.List;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
 /** The shard's handle of one position: its place in the queues, its lookups, and the result of its last plan. */
@@ -27,6 +29,13 @@ final class TrackedPosition implements ShardPosition {
     /** The time before which the catalog must reflect every recreation of the topic, or {@link #NO_TIME}. */
     long topicCheckNanos = NO_TIME;
 
+    /** The topic ID in the record of the last commit, while that commit is not converted; otherwise null. */
+    @Nullable
+    Uuid commitTopicId;
+
+    /** The advance that the running transaction writes on the fast path, or null. */
+    FastPath.@Nullable Advance advance;
+
     /** Whether the position is among the {@link LookupWaiters}. */
     boolean waiting;
 
@@ -38,6 +47,9 @@ final class TrackedPosition implements ShardPosition {
 
     /** The origin offset of the furthest commit that a rewind has lowered, until the group reaches it again; or 0. */
     long rewoundEndOffset;
+
+    /** Whether the position was prepared for the fast path since its topic or its log was last invalidated. */
+    boolean prepared;
 
     boolean removed;
     TranslationState state = TranslationState.NONE;

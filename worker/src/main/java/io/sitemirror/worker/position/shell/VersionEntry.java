@@ -114,11 +114,10 @@ record VersionEntry(
     @Override
     public CheckpointGeneration toProto() {
         Lineage lineage = version.lineage();
+        VersionVector runs = lineage.rewinds().raiseCounter(site(), version.revision() + 1);
         CheckpointGeneration.Builder message = CheckpointGeneration.newBuilder()
                 .setSite(site())
-                .putAllCounters(new TreeMap<>(lineage.rewinds()
-                        .raiseCounter(site(), version.revision() + 1)
-                        .counters()))
+                .putAllCounters(new TreeMap<>(runs.counters()))
                 .setStartId(getLastStart(lineage))
                 .putAllRewinds(new TreeMap<>(lineage.rewinds().counters()))
                 .addAllConflictSites(version.conflictSites())
@@ -126,6 +125,7 @@ record VersionEntry(
                 .setSeed(version.seed())
                 .setForeign(version.fallback() && !version.seed())
                 .setInexact(!exact)
+                .setAmbiguousRewind(!lineage.rewinds().counters().isEmpty())
                 .setPassive(legacy.passive())
                 .setRetired(legacy.retired())
                 .setTopicDeleted(legacy.topicDeleted())

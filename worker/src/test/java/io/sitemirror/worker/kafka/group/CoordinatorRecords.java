@@ -6,6 +6,7 @@ import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.MessageUtil;
@@ -30,6 +31,16 @@ public final class CoordinatorRecords {
     /** Returns a commit, or a tombstone if {@code offset} is null. */
     public static LogRecord createCommit(
             String group, TopicPartition partition, @Nullable OffsetAndMetadata offset, int version, long timeMs) {
+        return createCommit(group, partition, offset, version, timeMs, Uuid.ZERO_UUID);
+    }
+
+    public static LogRecord createCommit(
+            String group,
+            TopicPartition partition,
+            @Nullable OffsetAndMetadata offset,
+            int version,
+            long timeMs,
+            Uuid topicId) {
         return createRecord(
                 new OffsetCommitKey()
                         .setGroup(group)
@@ -40,7 +51,8 @@ public final class CoordinatorRecords {
                         : new OffsetCommitValue()
                                 .setOffset(offset.offset())
                                 .setLeaderEpoch(offset.leaderEpoch().orElse(-1))
-                                .setMetadata(offset.metadata()),
+                                .setMetadata(offset.metadata())
+                                .setTopicId(topicId),
                 version,
                 timeMs);
     }

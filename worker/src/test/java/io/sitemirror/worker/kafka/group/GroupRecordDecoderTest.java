@@ -10,6 +10,7 @@ import java.util.Set;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.coordinator.group.generated.ConsumerGroupMetadataKey;
 import org.apache.kafka.coordinator.group.generated.ShareGroupMetadataKey;
 import org.apache.kafka.coordinator.group.generated.ShareGroupMetadataValue;
@@ -35,6 +36,15 @@ class GroupRecordDecoderTest {
         assertThat(decodeRecord(CoordinatorRecords.createCommit(
                         GROUP, PARTITION, new OffsetAndMetadata(42, Optional.of(7), "état"), version, 0)))
                 .isEqualTo(new GroupRecord.OffsetCommit(GROUP, PARTITION, 42, version >= 3 ? 7 : -1, "état"));
+    }
+
+    @Test
+    void decodesTheTopicIdOfACommit() {
+        Uuid topicId = new Uuid(5, 6);
+
+        assertThat(decodeRecord(CoordinatorRecords.createCommit(
+                        GROUP, PARTITION, new OffsetAndMetadata(42, "état"), 4, 1, topicId)))
+                .isEqualTo(new GroupRecord.OffsetCommit(GROUP, PARTITION, 42, -1, "état", topicId));
     }
 
     @ParameterizedTest

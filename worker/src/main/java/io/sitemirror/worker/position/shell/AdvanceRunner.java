@@ -1,0 +1,148 @@
+package io.sitemirror.worker.position.shell;
+
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.kafka.group.GroupRecord;
+import io.sitemirror.worker.offsetsync.LocalPosition;
+import io.sitemirror.worker.position.core.Checkpoint;
+import io.sitemirror.worker.position.core.FastPath;
+import io.sitemirror.worker.position.core.Progress;
+import io.sitemirror.worker.position.core.Translation;
+import io.sitemirror.worker.position.ingest.OffsetsListener;
+import io.sitemirror.worker.position.model.TranslationState;
+import io.sitemirror.worker.position.state.MirrorScope;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Applies ordinary and clamped advances through the {@link FastPath}. After false or null, the caller uses events. */
+final class AdvanceRunner {
+    private final FastPath.Commit commit = new FastPath.Commit();
+    private final GroupTable table;
+    private final PartitionView view;
+
+    AdvanceRunner(GroupTable table, PartitionView view) {
+        this.table = table;
+        this.view = view;
+    }
+
+    /** Lets later advances of {@code position} take the fast path. Its plan must need no further event. */
+    void preparePosition(TrackedPosition position) {
+        if (!position.prepared || !FastPath.isPrepared(position.group, position.index)) {
+            FastPath.prepare(position.group, position.index, view.select(position));
+            position.prepared = true;
+        }
+    }
+
+    boolean tryCommit(TrackedPosition position, OffsetsListener.LoggedCommit logged, boolean transactional) {
+        GroupRecord.OffsetCommit record = logged.commit();
+        Checkpoint leading = position.state == TranslationState.LOCAL && !position.rewriteDue
+                ? findLeadingCheckpoint(position)
+                : null;
+        MirrorScope scope = table.getScope();
+        if (leading == null
+                || record.offset() < position.getCommittedOffset()
+                || (record.topicId() != null && !record.topicId().equals(scope.findLocalTopicId(position.partition)))
+                || scope.unadoptedCopies().contains(position.partition.topic())
+                || scope.isInAdoptedPrefix(position.partition, record.offset())
+                // A new value can be the first sign of a Kafka Streams application.
+                || (!record.metadata().isEmpty() && leading.metadata().isEmpty())) {
+            return false;
+        }
+        long originOffset = record.offset() == position.getCommittedOffset()
+                ? -1
+                : convertAdvance(position, logged, leading.progress());
+        commit.offset = record.offset();
+        commit.leaderEpoch = record.leaderEpoch();
+        commit.metadata = record.metadata();
+        commit.recordOffset = logged.recordOffset();
+        commit.timestampMs = logged.timestampMs();
+        commit.timeMs = logged.timeMs();
+        commit.transactional = transactional;
+        return FastPath.tryCommit(position.group, position.index, commit, originOffset, table);
+    }
+
+    boolean tryReceive(TrackedPosition position, Checkpoint checkpoint) {
+        return findLeadingCheckpoint(position) != null
+                && FastPath.tryReceive(
+                        position.group,
+                        position.index,
+                        checkpoint,
+                        checkpoint.progress().position().offset(),
+                        checkpoint.metadata(),
+                        checkpoint.transactionTimeMs(),
+                        table);
+    }
+
+    /** Returns the translation of the leading checkpoint if it is an advance, and sets {@link TrackedPosition#advance}. */
+    @Nullable
+    Translation planAdvance(TrackedPosition position) {
+        position.advance = null;
+        Checkpoint leading = findLeadingCheckpoint(position);
+        if (leading == null
+                || position.openCommitCount > 0
+                || !FastPath.canAdvance(position.group, position.index, table.clock.getCurrentTimeMillis())) {
+            return null;
+        }
+        Progress progress = leading.progress();
+        LocalPosition local = view.select(position).toLocal(progress, position.getCommittedOffset(), 0);
+        boolean clamped = local != null && local.kind() == LocalPosition.Kind.CLAMPED;
+        if (local == null
+                || !(clamped || local.kind() == LocalPosition.Kind.EXACT)
+                || local.offset() <= position.getCommittedOffset()) {
+            return null;
+        }
+        FastPath.Advance advance = new FastPath.Advance();
+        advance.offset = local.offset();
+        advance.clamped = clamped;
+        advance.originOffset = progress.position().offset();
+        advance.originEpoch = progress.position().leaderEpoch();
+        advance.metadata = leading.metadata();
+        advance.version = leading.version();
+        position.advance = advance;
+        return new Translation(local, leading, leading.getLineage(), clamped ? progress.position() : null, true);
+    }
+
+    /** Applies the record of the position's planned advance. Its {@link TrackedPosition#advance} is null after a failure. */
+    boolean tryConfirm(TrackedPosition position, OffsetsListener.LoggedCommit logged) {
+        FastPath.Advance advance = position.advance;
+        boolean confirmed = advance != null
+                && !position.removed
+                && advance.offset == logged.commit().offset()
+                && advance.metadata.equals(logged.commit().metadata())
+                && FastPath.tryConfirm(
+                        position.group, position.index, advance, logged.recordOffset(), logged.timestampMs(), table);
+        position.advance = confirmed ? advance : null;
+        position.rewriteDue &= !confirmed;
+        return confirmed;
+    }
+
+    private @Nullable Checkpoint findLeadingCheckpoint(TrackedPosition position) {
+        return position.removed
+                        || !position.prepared
+                        || position.topicCheckNanos != TrackedPosition.NO_TIME
+                        || position.rewoundEndOffset != 0
+                ? null
+                : FastPath.findLeadingCheckpoint(position.group, position.index);
+    }
+
+    /** Returns the origin offset of a commit that differs from {@code previous} in nothing else, or -1. */
+    private long convertAdvance(TrackedPosition position, OffsetsListener.LoggedCommit logged, Progress previous) {
+        GroupRecord.OffsetCommit record = logged.commit();
+        Progress progress = view.select(position)
+                .convertCommit(
+                        record.offset(),
+                        record.leaderEpoch(),
+                        logged.timestampMs(),
+                        OriginPosition.UNKNOWN_EPOCH,
+                        List.of(previous));
+        boolean advance = progress != null
+                && progress.exact()
+                && progress.staleEpoch() == previous.staleEpoch()
+                && progress.historyId() == previous.historyId()
+                && Objects.equals(progress.gaps(), previous.gaps())
+                && progress.position().leaderEpoch() == previous.position().leaderEpoch()
+                && progress.position().topicId().equals(previous.position().topicId())
+                && view.watchLogStart(record.offset()) <= position.getCommittedOffset();
+        return progress != null && advance ? progress.position().offset() : -1;
+    }
+}
