@@ -97,3 +97,16 @@ tests:
         exp_samples:
           - {labels: '{alertname="SiteMirrorSiteHasNoWorker"}', value: 1}
       - {expr: ALERTS, eval_time: 27h, exp_samples: []}
+
+  - name: a loss alerts at once and until it is acknowledged
+    interval: 1m
+    input_series:
+      - {series: 'sitemirror_unacknowledged_incidents{site="east",kind="offsets_deleted"}', values: 1+0x120 stale}
+      - {series: 'sitemirror_unacknowledged_incidents{site="east",kind="origin_recreated"}', values: 1+0x200}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 1m
+        exp_samples: &lost
+          - {labels: '{alertname="SiteMirrorRecordsLost"}', value: 1}
+      - {expr: *firing, eval_time: 119m, exp_samples: *lost}
+      - {expr: ALERTS, eval_time: 130m, exp_samples: []}

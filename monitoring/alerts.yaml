@@ -51,6 +51,15 @@ groups:
         annotations:
           summary: "Partitions from {{ $labels.origin }} are blocked at {{ $labels.site }}. sitemirror status names the fix."
 
+      - alert: SiteMirrorRecordsLost
+        expr: |
+          max by (site, kind) (
+            sitemirror_unacknowledged_incidents{kind!~"origin_recreated|copy_truncated|.*duplicate.*"}
+          ) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.site }} may differ from its origins: {{ $labels.kind }}. Run sitemirror status, and then sitemirror acknowledge."
+
       - alert: SiteMirrorLinkSaturated
         expr: |
           sum by (site, link) (rate(sitemirror_link_received_bytes_total[5m]))

@@ -145,13 +145,16 @@ class SecuredDeploymentIT {
                     .doesNotContain("not imported"));
         }
 
-        assertThat(harbor.stopWorker()).contains("Worker stopped").doesNotContain(harbor.password);
+        assertThat(harbor.runCommand(0, "check")).doesNotContain("FAILURE");
+checkAcknowledgement();
+
+assertThat(harbor.stopWorker()).contains("Worker stopped").doesNotContain(harbor.password);
         writeConfig(north, east);
         waitUntil(() -> assertThat(north.runCommand(0, "status"))
                 .contains("No problems.")
                 .doesNotContain("harbor"));
         sendOrders(north, 0, 1);
-        waitUntilVerified(east, north, 16);
+        waitUntilVerified(east, north, 17);
         assertThat(east.admin.listTopics().names().get()).doesNotContain("north.harbor.orders");
         assertThat(north.stopWorker()).doesNotContain(north.password).doesNotContainIgnoringCase("authoriz");
     }
@@ -185,7 +188,7 @@ class SecuredDeploymentIT {
                 .contains(
                         "OK      permissions",
                         "WARNING replication factor",
-                        "WARNING min.insync.replicas",
+                        "OK      writers of copies", "OK      hidden topics",
                         "WARNING flush.messages",
                         "OK      unclean election",
                         "OK      retention.bytes");
@@ -221,6 +224,17 @@ class SecuredDeploymentIT {
         return new AclBinding(
                 new ResourcePattern(ResourceType.GROUP, groupId, PatternType.LITERAL),
                 new AccessControlEntry("User:sitemirror", "*", operation, AclPermissionType.ALLOW));
+    }
+
+    private void checkAcknowledgement() throws Exception {
+        try (KafkaProducer<String, String> producer = new KafkaProducer<>(Map.of("bootstrap.servers", testbed.getBootstrapServers(harbor.name)), new StringSerializer(), new StringSerializer())) {
+            producer.send(new ProducerRecord<>("north.orders", 0, null, "foreign")).get();
+        }
+        sendOrders(north, 0, 1);
+        waitUntil(() -> assertThat(harbor.runCommand(1, "acknowledge")).contains("Open: foreign_records north.orders-0"));
+        assertThat(harbor.runCommand(1, "acknowledge", "--topic=north.other")).contains("No incident matches");
+        assertThat(harbor.runCommand(0, "acknowledge", "--topic=north.orders")).contains("Acknowledged: foreign_records");
+        waitUntil(() -> assertThat(harbor.runCommand(0, "status")).contains("No problems."));
     }
 
     private void changeTopic() throws Exception {

@@ -19,7 +19,7 @@ import picocli.CommandLine.ScopeType;
         subcommands = {
             WorkerCommand.class,
             CheckCommand.class,
-            StatusCommand.class,
+            StatusCommand.class, AcknowledgeCommand.class,
             PositionsCommand.class,
             FailoverCommand.class,
             ResetOffsetsCommand.class,

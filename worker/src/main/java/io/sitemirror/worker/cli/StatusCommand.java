@@ -72,7 +72,7 @@ final class StatusCommand implements Callable<Integer> {
                 checkpoint -> new Object[] {
                     checkpoint.source(),
                     formatCount(checkpoint.groupCount()),
-                    formatDuration(checkpoint.ageMs())
+                    formatDuration(checkpoint.hasKnownAge() ? checkpoint.ageMs() : null)
                             + (checkpoint.initialImportComplete() ? "" : " (not imported yet)"),
                     formatCount(checkpoint.clampedPositionCount()),
                     checkpoint.conflictCount()
@@ -97,8 +97,8 @@ final class StatusCommand implements Callable<Integer> {
                 .mapToInt(Integer::intValue)
                 .sum();
         output.printLine("");
-        output.printLine(
-                problemCount == 0 ? "No problems." : "Problems, counted per worker: " + status.problemCounts());
+        boolean complete = status.workers().stream().allMatch(SiteStatus.Worker::reachable) && status.workers().stream().anyMatch(SiteStatus.Worker::leader);
+        output.printLine(problemCount == 0 ? (complete ? "No problems." : "Problems are unknown, because a worker does not answer or has no assignment.") : "Problems, counted per worker: " + status.problemCounts());
         for (Problem problem : status.problems()) {
             output.printLine("  " + problem.kind() + " " + problem.subject() + ": " + problem.cause());
             output.printLine("    Fix: " + problem.fix());

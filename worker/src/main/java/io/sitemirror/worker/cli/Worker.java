@@ -17,6 +17,7 @@ import io.sitemirror.worker.migration.MirrorMakerAdopter;
 import io.sitemirror.worker.offsetsync.service.OffsetSyncs;
 import io.sitemirror.worker.position.CheckpointService;
 import io.sitemirror.worker.position.query.PositionsClient;
+import io.sitemirror.worker.progress.IncidentLog;
 import io.sitemirror.worker.progress.MissingCopyTracker;
 import io.sitemirror.worker.progress.ProgressLog;
 import io.sitemirror.worker.retention.RetentionService;
@@ -108,7 +109,8 @@ final class Worker {
                 GroupMembership.start(site, self, config, clients, transport, catalogStore, problems, warmUp);
         register(LinkBudgets.start(site, config, transport, transport.getPacers(), membership, problems));
         OffsetSyncs offsetSyncs = register(OffsetSyncs.start(config, clients, internalTopics, catalog, problems));
-        offsetSyncs.followLeadership(site, membership);
+        IncidentLog.start(offsetSyncs.getLogClients(), internalTopics, problems);
+offsetSyncs.followLeadership(site, membership);
         RetentionService retention = register(RetentionService.start(
                 site,
                 config,
@@ -232,6 +234,7 @@ final class Worker {
         StatusService status = new StatusService(site, config, transport, membership, reporter);
         PositionsClient positions = new PositionsClient(transport, site, List.of(addresses.advertised()));
         operations.scheduleWithFixedDelay(reporter::recordSample, 0, 1, TimeUnit.SECONDS);
+operations.scheduleWithFixedDelay(() -> shared.clients().getThrottleMonitor().publishProblems(problems, System.nanoTime()), 1, 1, TimeUnit.SECONDS);
         operations.scheduleWithFixedDelay(
                 new ConfigReloader(localSite.configFile(), site, config, problems)::pollFile,
                 0,

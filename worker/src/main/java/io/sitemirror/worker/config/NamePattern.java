@@ -44,10 +44,7 @@ public final class NamePattern {
         }
     }
 
-    /** Matches on the caller's stack, for a caller that handles {@link StackOverflowError}. */
-    public boolean matches(CharSequence name) {
-        return pattern.matcher(name).matches();
-    }
+    
 
     @Override
     public boolean equals(Object other) {

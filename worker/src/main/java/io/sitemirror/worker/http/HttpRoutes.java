@@ -108,10 +108,8 @@ final class HttpRoutes implements HttpHandler {
             case "/" -> readResource("index.html", "text/html");
             case "/status.js", "/charts.js" -> readResource(uri.getPath().substring(1), "text/javascript");
             case "/status.css" -> readResource("status.css", "text/css");
-            case "/health" ->
-                status.isMember()
-                        ? Response.ofText(200, "ok")
-                        : Response.ofText(503, "The worker has not joined its site's worker group.");
+            case "/live" -> Response.ofText(200, "ok");
+case "/health" -> checkHealth();
             case "/ready" -> {
                 List<String> patterns = getParameters(uri, "group");
                 if (!patterns.isEmpty()) {
@@ -138,8 +136,15 @@ final class HttpRoutes implements HttpHandler {
                                 status.getLinkBudgets(),
                                 status.createWorkerReport()));
             default ->
-                Response.ofText(404, "Unknown path. Available: / /health /ready /status /positions?group=ID /metrics");
+                Response.ofText(404, "Unknown path. Available: / /live /health /ready /status /positions?group=ID /metrics");
         };
+    }
+
+    private Response checkHealth() {
+        if (!status.isMember()) {
+            return Response.ofText(503, "The worker has not joined its site's worker group.");
+        }
+        return status.reachesCoordinator() ? Response.ofText(200, "ok") : Response.ofText(503, "The worker cannot reach its group coordinator; `sitemirror status` names the cause.");
     }
 
     private static Response createReadinessResponse(List<String> failures, List<String> warnings, int failureCode) {

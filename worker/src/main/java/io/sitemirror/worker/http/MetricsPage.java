@@ -39,7 +39,7 @@ final class MetricsPage {
             throws IOException {
         MetricsPage page = new MetricsPage(site);
         // The last assignment remains while the group coordinator is unavailable.
-        page.addWorker(member && !report.problemCounts().containsKey("worker_group_unavailable"), report);
+        page.addWorker(member && !report.problemCounts().containsKey(StatusService.GROUP_UNAVAILABLE), report);
         StoredAges ages = report.current().storedAges();
         page.addFlows(report.current().flows(), ages == null ? Set.of() : ages.firstCopyOrigins());
         page.addSizeMargins(report.current().sizeMarginsMs());
@@ -75,6 +75,8 @@ final class MetricsPage {
                         "problems",
                         "Current problems. The status command shows the cause and fix of each.",
                         Map.Entry::getValue);
+        new Series<>(report.incidentCounts().entrySet(), entry -> Labels.of("kind", entry.getKey()))
+                .addGauge("unacknowledged_incidents", "Losses and other incidents of the whole site that await `sitemirror acknowledge`. Every worker reports all.", Map.Entry::getValue);
         new Series<>(report.lostOffsetCounts().entrySet(), entry -> Labels.of("kind", entry.getKey()))
                 .addCounter(
                         "lost_offsets",
@@ -135,8 +137,7 @@ final class MetricsPage {
         new Series<>(checkpoints, checkpoint -> Labels.of("source", checkpoint.source()))
                 .addGauge(
                         "checkpoint_age_seconds",
-                        "Time since all commits at the source were last known to be translated. Rises while nothing arrives.",
-                        checkpoint -> checkpoint.ageMs() / 1e3)
+                        "Time since all commits at the source were last known to be translated. Rises while nothing arrives. NaN while it is unknown.", checkpoint -> checkpoint.hasKnownAge() ? checkpoint.ageMs() / 1e3 : Double.NaN)
                 .addGauge("groups", "Groups whose positions are imported.", CheckpointStatus::groupCount)
                 .addGauge("group_conflicts", "Groups that advance at several sites.", CheckpointStatus::conflictCount)
                 .addGauge(

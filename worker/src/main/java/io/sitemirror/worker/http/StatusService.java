@@ -44,7 +44,9 @@ import org.jspecify.annotations.Nullable;
  * connected sites); the response is JSON.
  */
 public final class StatusService {
-    private static final byte[] WORKER_REQUEST = {1, 0};
+    static final String GROUP_UNAVAILABLE = "worker_group_unavailable";
+
+private static final byte[] WORKER_REQUEST = {1, 0};
     private static final byte[] SITE_REQUEST = {1, 1};
     private static final byte[] PING_REQUEST = {1, 2};
     private static final byte[] CONNECTIONS_REQUEST = {1, 3};
@@ -117,6 +119,10 @@ public final class StatusService {
     boolean isMember() {
         SiteAssignment assignment = membership.getAssignments().get().get(site);
         return assignment != null && assignment.workers().contains(membership.getSelf());
+    }
+
+    boolean reachesCoordinator() {
+        return !reporter.hasProblem(GROUP_UNAVAILABLE);
     }
 
     WorkerReport createWorkerReport() {

@@ -86,7 +86,7 @@ final class PositionMirror {
     private final ObservableValue<TopicCatalog> catalog;
     private final ShardEngine.Factory engines;
     private final ShardSupervisor supervisor;
-    private final PositionsServer server;
+    final PositionsServer server;
     private final CopyEndClient copyEndClient;
     private final AdoptedRecordClient adoptedRecordClient;
     private final long startTimeMs;

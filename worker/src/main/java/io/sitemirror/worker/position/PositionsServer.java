@@ -1,5 +1,7 @@
 package io.sitemirror.worker.position;
 
+import java.util.function.Function;
+import io.sitemirror.worker.proto.GroupSummary;
 import io.sitemirror.client.ClampedPosition;
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.worker.config.HostPort;
@@ -41,6 +43,12 @@ import org.apache.kafka.common.TopicPartition;
 
 /** Serves {@link Service#POSITIONS}. Other sites get only the activity and subscriptions of exported groups. */
 final class PositionsServer implements Requests.Handler {
+    /** Adds to the summaries for another site what the shards' engines do not know. */
+    @FunctionalInterface
+    interface SourceInspector {
+        CompletableFuture<PositionsResponse> inspectGroups(String target, PositionsResponse response, Function<String, List<GroupSummary.Position>> listPositions);
+    }
+
     private static final Duration FORWARD_TIMEOUT = Duration.ofSeconds(4);
     private static final Duration MATCH_TIMEOUT = Duration.ofSeconds(2);
     private static final String TOO_LARGE =
@@ -55,6 +63,7 @@ final class PositionsServer implements Requests.Handler {
     private final Transport transport;
     private final ObservableValue<MirrorConfig> config;
     private final ObservableValue<TopicCatalog> catalog;
+private SourceInspector sourceInspector = (target, response, listPositions) -> CompletableFuture.completedFuture(response);
 
     PositionsServer(
             String site,
@@ -71,7 +80,11 @@ final class PositionsServer implements Requests.Handler {
         this.catalog = catalog;
     }
 
-    @Override
+    void setSourceInspector(SourceInspector inspector) {
+sourceInspector = inspector;
+}
+
+@Override
     public CompletableFuture<byte[]> handle(String peerSite, byte[] requestBytes) throws IOException {
         PositionsRequest request = PositionsRequest.parseFrom(requestBytes);
         if (!peerSite.equals(site) && (!request.getForwarded() || request.getResolveGroupsCount() > 0)) {
@@ -96,7 +109,7 @@ final class PositionsServer implements Requests.Handler {
         }
         try {
             return (request.getForwarded()
-                            ? CompletableFuture.completedFuture(describeGroups(peerSite, request))
+                            ? inspectGroups(peerSite, request)
                             : forwardRequest(request))
                     .thenApply(PositionsServer::encodeResponse);
         } catch (PatternSyntaxException e) {
@@ -165,6 +178,19 @@ final class PositionsServer implements Requests.Handler {
             shard.engine.describeRefills(request.getRecreatedCopiesMap(), response);
         }
         return response.build();
+    }
+
+    private CompletableFuture<PositionsResponse> inspectGroups(String peerSite, PositionsRequest request) {
+        PositionsResponse response = describeGroups(peerSite, request);
+        return peerSite.equals(site)
+                ? CompletableFuture.completedFuture(response)
+                : sourceInspector.inspectGroups(peerSite, response, this::listPositions);
+    }
+
+    private List<GroupSummary.Position> listPositions(String group) {
+        return describeGroups(site, PositionsRequest.newBuilder().setGroup(group).build()).getGroupsList().stream()
+                .flatMap(summary -> summary.getPositionsList().stream())
+                .toList();
     }
 
     private PositionsResponse describeGroups(String peerSite, PositionsRequest request) {

@@ -112,7 +112,7 @@ public final class MissingCopyTracker {
             }
             missingSinceMsByTopic = sinceMsByTopic;
             boolean exportsKnown =
-                    !hasFlowFrom(flow.origin()) || (siteExports != null && isConnected(sample, flow.origin()));
+                    !hasFlowFrom(flow.origin()) || (siteExports != null && sample.isConnectedTo(flow.origin()));
             if (exportsKnown) {
                 exportsKnownMs = nowMs;
             }
@@ -142,9 +142,6 @@ public final class MissingCopyTracker {
                     flow.sitePartitionCount() + missingCount);
         }
 
-        private static boolean isConnected(WorkerSample sample, String origin) {
-            return sample.traffic().stream()
-                    .anyMatch(traffic -> traffic.site().equals(origin) && traffic.connectionCount() > 0);
-        }
+        
     }
 }

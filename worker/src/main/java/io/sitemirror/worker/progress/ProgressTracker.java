@@ -1,5 +1,6 @@
 package io.sitemirror.worker.progress;
 
+import io.sitemirror.worker.status.SiteStatus;
 import io.sitemirror.worker.coordination.Membership;
 import io.sitemirror.worker.coordination.SiteAssignment;
 import io.sitemirror.worker.coordination.WorkerInfo;
@@ -24,6 +25,9 @@ final class ProgressTracker {
 
     /** A component's status includes a new shard after this time. */
     private static final long STATUS_DELAY_MS = 2_000;
+
+    /** A checkpoint that waits for the end of local activity counts as imported, and reaches the stored state within this time. */
+    private static final long MAX_UNSTORED_CHECKPOINT_MS = 10_000;
 
     /**
      * A shard of this worker.
@@ -59,7 +63,7 @@ final class ProgressTracker {
                         .map(flow -> flow.withLag(update.continueAge(
                                 Kind.RECORDS, flow.origin(), flow.lagMs(), !flow.initialCopyPending())))
                         .toList(),
-                sample.checkpoints().stream().map(update::continueAge).toList(),
+                sample.checkpoints().stream().map(status -> update.continueAge(status, sample.isConnectedTo(status.source()))).toList(),
                 sample.traffic(),
                 sample.unsent(),
                 update.findStoredAges());
@@ -92,9 +96,17 @@ final class ProgressTracker {
             this.nowMs = nowMs;
         }
 
-        CheckpointStatus continueAge(CheckpointStatus status) {
+        /** The additions do not affect readiness, and are not stored, so that they do not accumulate. */
+        CheckpointStatus continueAge(CheckpointStatus status, boolean connected) {
             long ageMs = continueAge(Kind.POSITIONS, status.source(), status.ageMs(), status.initialImportComplete());
-            return status.validationDelayMs() > 0 ? status.withValidationAge(ageMs) : status.withAge(ageMs);
+            CheckpointStatus continued = status.validationDelayMs() > 0 ? status.withValidationAge(ageMs) : status.withAge(ageMs);
+            if (status.initialImportComplete()) {
+                return continued;
+            }
+            if (storedTimes.apply(new ProgressKey(Kind.POSITIONS, status.source(), 0)) == null) {
+                return continued.withValidationAge(SiteStatus.Flow.UNKNOWN_LAG_MS);
+            }
+            return connected || ageMs <= status.ageMs() ? continued : continued.withValidationAge(ageMs + MAX_UNSTORED_CHECKPOINT_MS);
         }
 
         long continueAge(Kind kind, String remoteSite, long measuredAgeMs, boolean caughtUp) {

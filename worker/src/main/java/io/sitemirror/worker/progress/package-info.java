@@ -1,2 +1,2 @@
-/** Stores how current each shard is, so that lag and checkpoint age continue across restarts and takeovers. */
+/** Stores how current each shard is and what was lost, so that lag, checkpoint age and incidents outlast restarts and takeovers. */
 package io.sitemirror.worker.progress;

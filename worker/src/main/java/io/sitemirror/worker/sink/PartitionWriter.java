@@ -130,7 +130,7 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
         RemoteTopic topic = settings.topic();
         partition = new TopicIdPartition(topic.topicId(), index, topic.name());
         appender = context.producer().createAppender(partition);
-        problems = new PartitionProblems(context.scheduler(), context.problems(), partition.topicPartition());
+        problems = new PartitionProblems(context.scheduler(), context.problems(), partition);
         progressNanos = context.scheduler().getNanoTime();
         queue = new RecordQueue(
                 new OriginPartition(topic.origin().site(), topic.origin().name(), index),
@@ -582,7 +582,7 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
         boolean hasRecords = queue.advanceToRecords(current.recorder(), upstreams::mayPassGap);
         Divergence divergence = findDivergenceToResolve();
         if (hasRecords) {
-            if (current.recorder().isGapUnstored()) {
+            if (current.recorder().isGapUnstored() || problems.isIncidentUnstored()) {
                 // The maintenance continues an idle partition.
                 state = State.IDLE;
                 return;

@@ -40,6 +40,11 @@ public record CheckpointStatus(
                 0);
     }
 
+    /** Returns false while a starting worker has not read the age that its predecessors stored. */
+    public boolean hasKnownAge() {
+        return ageMs != SiteStatus.Flow.UNKNOWN_LAG_MS;
+    }
+
     /** Returns the age without {@code validationDelayMs}, which can last for a whole outage of an origin. */
     public long computeImportAgeMs() {
         return ageMs - validationDelayMs;

@@ -1,5 +1,8 @@
 package io.sitemirror.worker.status;
 
+import java.util.stream.Stream;
+import org.apache.kafka.common.TopicIdPartition;
+import java.util.UUID;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +26,7 @@ public final class ProblemRegistry {
     private final Map<String, Map<String, Problem>> problemsByKind = new TreeMap<>();
 
     private final Map<String, Long> lostOffsetCounts = new TreeMap<>();
+private final IncidentLedger incidents = new IncidentLedger();
 
     /** Keeps a topic or group name from adding lines to a log or escape sequences to a terminal. */
     public static String escapeControlCharacters(String text) {
@@ -31,12 +35,32 @@ public final class ProblemRegistry {
 
     /** Adds or replaces the problem of this kind and subject. A change is logged while the kind has few problems. */
     public void report(String kind, String subject, String cause, String fix) {
-        addProblem(new Problem(kind, subject, cause, fix), MAX_LOGGED_PROBLEMS_PER_KIND);
+        addProblem(new Problem(kind, subject, cause, fix));
     }
 
-    /** Like {@link #report}, but always logged, because the log is the only lasting record of a lost range. */
+    /** Adds an {@link Incident}, which {@link #clear} does not remove. It is always logged, because a later one replaces it. */
     public void reportDataLoss(String kind, String subject, String cause, String fix) {
-        addProblem(new Problem(kind, subject, cause, fix), Integer.MAX_VALUE);
+        incidents.addIncident(new Incident(UUID.randomUUID().toString(), kind, subject, cause, fix, System.currentTimeMillis(), -1));
+        logProblem(new Problem(kind, subject, cause, fix));
+    }
+
+    /** Adds the {@link Incident} of a record that another application wrote to {@code copy}. Any worker can find it again. */
+    public void reportForeignRecord(TopicIdPartition copy, long offset) {
+        Incident incident = new Incident(
+                copy.topicId() + "/" + offset,
+                Incident.FOREIGN_RECORDS,
+                copy.topicPartition().toString(),
+                "Another application wrote to the copy, last at offset " + offset + ". Copying continues, but those records reach no other site.",
+                "Make the application write to a topic of its own site, and give no application Write on copies.",
+                System.currentTimeMillis(),
+                offset);
+        if (incidents.addIncident(incident)) {
+            logProblem(incident.toProblem());
+        }
+    }
+
+    public IncidentLedger getIncidents() {
+        return incidents;
     }
 
     /** Removes the problem of this kind and subject, if there is one. */
@@ -58,24 +82,26 @@ public final class ProblemRegistry {
     }
 
     public synchronized List<Problem> getProblems() {
-        return problemsByKind.values().stream()
-                .flatMap(problems -> problems.values().stream())
-                .toList();
+        return Stream.concat(problemsByKind.values().stream().flatMap(problems -> problems.values().stream()), incidents.listProblems().stream()).toList();
     }
 
-    private synchronized void addProblem(Problem problem, int logLimit) {
+    public synchronized boolean hasProblem(String kind) {
+        return !problemsByKind.getOrDefault(kind, Map.of()).isEmpty();
+    }
+
+    private static void logProblem(Problem problem) {
+        LOG.warn("{}", escapeControlCharacters("%s %s: %s Fix: %s".formatted(problem.kind(), problem.subject(), problem.cause(), problem.fix())));
+    }
+
+    private synchronized void addProblem(Problem problem) {
         Map<String, Problem> problems = problemsByKind.computeIfAbsent(problem.kind(), key -> new LinkedHashMap<>());
         Problem previous = problems.put(problem.subject(), problem);
-        if (problems.size() <= logLimit && !problem.equals(previous)) {
-            LOG.warn(
-                    "{}",
-                    escapeControlCharacters("%s %s: %s Fix: %s"
-                            .formatted(problem.kind(), problem.subject(), problem.cause(), problem.fix())));
-        } else if (problems.size() - 1 == logLimit && previous == null) {
+        if (problems.size() <= MAX_LOGGED_PROBLEMS_PER_KIND && !problem.equals(previous)) {
+logProblem(problem);
+} else if (problems.size() - 1 == MAX_LOGGED_PROBLEMS_PER_KIND && previous == null) {
             LOG.warn(
                     "{}: more than {} subjects; further ones are only counted in status and metrics",
-                    problem.kind(),
-                    logLimit);
+                    problem.kind(), MAX_LOGGED_PROBLEMS_PER_KIND);
         }
         if (problems.size() > MAX_PROBLEMS_PER_KIND) {
             problems.remove(problems.keySet().iterator().next());

@@ -16,9 +16,7 @@ public final class Readiness {
     /** What a caller may choose not to wait for. */
     public enum Condition {
         STALLED,
-        REJECTED,
-        WITHHELD
-    }
+        REJECTED, WITHHELD, CONFLICT, WOULD_SKIP, PARTLY_MIRRORED, LONGER_COPY }
 
     /** The time without progress after which a site counts as dark, and a partition as stalled. */
     private static final long STALL_TIMEOUT_MS = 30_000;
@@ -36,7 +34,12 @@ public final class Readiness {
         this.acceptedConditions = acceptedConditions;
         checkWorkers(status.workers());
         checkRejectedGroups(status);
-        checkWithheldGroups(status);
+        checkProblems(status, WITHHELD_GROUP_PROBLEM, Condition.WITHHELD, "Open transactions withhold the positions of %d groups");
+        checkProblems(status, "position_conflict", Condition.CONFLICT, "Several sites advance the positions of %d groups");
+        checkProblems(status, "position_below_log_start", Condition.WOULD_SKIP, "This site has deleted unread records of %d groups");
+        checkProblems(status, "position_limit_exceeded", Condition.PARTLY_MIRRORED, "%d groups or shards exceed a limit on positions");
+        checkProblems(status, "longer_copy_at_peer", Condition.LONGER_COPY, "Peers hold records that this site lacks in %d cases");
+checkIncidents(status);
         checkAmbiguousRewinds(status);
         List<String> excludedSites = new ArrayList<>(ignoredSites);
         boolean isolated = isIsolated(status);
@@ -142,13 +145,17 @@ public final class Readiness {
         }
     }
 
-    private void checkWithheldGroups(SiteStatus status) {
-        int groupCount = status.problemCounts().getOrDefault(WITHHELD_GROUP_PROBLEM, 0);
-        if (groupCount > 0) {
-            addCondition(
-                    Condition.WITHHELD,
-                    "Open transactions withhold the positions of " + groupCount
-                            + " groups, which `sitemirror status` names.");
+    private void checkProblems(SiteStatus status, String problemKind, Condition condition, String reason) {
+        int count = status.problemCounts().getOrDefault(problemKind, 0);
+        if (count > 0) {
+            addCondition(condition, reason.replace("%d", Integer.toString(count)) + ", which `sitemirror status` names.");
+        }
+    }
+
+    /** Waiting restores no record, and the groups that would skip one have their own condition. */
+    private void checkIncidents(SiteStatus status) {
+        if (!status.incidentCounts().isEmpty()) {
+            exclusions.add("These incidents are not acknowledged: " + status.incidentCounts() + ".");
         }
     }
 

@@ -39,8 +39,12 @@ public final class SiteAggregator {
             List<WorkerReport> reports) {
         SiteAggregator aggregator = new SiteAggregator(selectCurrentReports(reports), workers.size());
         Map<String, Integer> problemCounts = new TreeMap<>();
-        reports.forEach(report ->
-                report.problemCounts().forEach((kind, count) -> problemCounts.merge(kind, count, Integer::sum)));
+        Map<String, Integer> incidentCounts = new TreeMap<>();
+        for (WorkerReport report : reports) {
+            report.problemCounts().forEach((kind, count) -> problemCounts.merge(kind, Math.max(0, count - report.incidentCounts().getOrDefault(kind, 0)), Integer::sum));
+            report.incidentCounts().forEach((kind, count) -> incidentCounts.merge(kind, count, Math::max));
+        }
+        incidentCounts.forEach((kind, count) -> problemCounts.merge(kind, count, Integer::sum));
         return new SiteStatus(
                 site,
                 workers,
@@ -51,8 +55,7 @@ public final class SiteAggregator {
                 problemCounts,
                 reports.stream()
                         .flatMap(report -> report.problems().stream())
-                        .distinct()
-                        .toList());
+                        .distinct().toList(), incidentCounts);
     }
 
     /** A worker with an earlier assignment, as after a pause, reports shards that others own now. */

@@ -1,10 +1,16 @@
 package io.sitemirror.worker.status;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The state of all workers of a site: the output of {@code status --json} and of {@code /status}. */
+/**
+ * The state of all workers of a site: the output of {@code status --json} and of {@code /status}.
+ *
+ * @param incidentCounts the part of {@code problemCounts} that stays until it is acknowledged
+ */
 public record SiteStatus(
         String site,
         List<Worker> workers,
@@ -13,7 +19,7 @@ public record SiteStatus(
         List<Peer> peers,
         List<Link> links,
         Map<String, Integer> problemCounts,
-        List<Problem> problems) {
+        List<Problem> problems, @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Integer> incidentCounts) {
     /** The checkpoint age that P5 promises while a link is up. */
     public static final long MAX_CHECKPOINT_AGE_MS = 10_000;
 

@@ -1,5 +1,7 @@
 package io.sitemirror.worker.status;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
@@ -9,13 +11,19 @@ import java.util.function.ToLongFunction;
  *
  * @param earlier a sample from a few seconds before {@code current}, for rates
  * @param problems the first few of each kind
+ * @param incidentCounts the part of {@code problemCounts} that every worker of the site reports
  */
 public record WorkerReport(
         WorkerSample current,
         WorkerSample earlier,
         Map<String, Integer> problemCounts,
         List<Problem> problems,
-        Map<String, Long> lostOffsetCounts) {
+        Map<String, Long> lostOffsetCounts,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Integer> incidentCounts) {
+    public WorkerReport(WorkerSample current, WorkerSample earlier, Map<String, Integer> problemCounts, List<Problem> problems, Map<String, Long> lostOffsetCounts) {
+        this(current, earlier, problemCounts, problems, lostOffsetCounts, Map.of());
+    }
+
     /** Returns the change of {@code value} per second. */
     double computeRate(ToLongFunction<WorkerSample> value) {
         long intervalMs = current.uptimeMs() - earlier.uptimeMs();

@@ -35,6 +35,8 @@ public final class WorkerReporter {
         Map<String, Integer> problemCounts = new TreeMap<>();
         List<Problem> listedProblems = new ArrayList<>();
         WorkerSample current = sampler.get();
+        Map<String, Integer> incidentCounts = new TreeMap<>();
+        problems.getIncidents().listProblems().forEach(incident -> incidentCounts.merge(incident.kind(), 1, Integer::sum));
         for (Problem problem : listProblems(current)) {
             if (problemCounts.merge(problem.kind(), 1, Integer::sum) <= MAX_PROBLEMS_PER_KIND) {
                 listedProblems.add(problem);
@@ -45,7 +47,11 @@ public final class WorkerReporter {
                 recentSamples.isEmpty() ? current : recentSamples.getFirst(),
                 problemCounts,
                 listedProblems,
-                problems.getLostOffsetCounts());
+                problems.getLostOffsetCounts(), incidentCounts);
+    }
+
+    public boolean hasProblem(String kind) {
+        return problems.hasProblem(kind);
     }
 
     private List<Problem> listProblems(WorkerSample sample) {
@@ -59,8 +65,11 @@ public final class WorkerReporter {
                                         flow.origin(),
                                         "Copies are more than " + MAX_LAG_MS / 1000 + " s behind this origin.",
                                         "If the backlog does not shrink, check the link, and compare its budget with the load: `sitemirror check --site`.")));
+        if (!problems.getIncidents().isLoaded()) {
+            result.add(new Problem("incidents_unknown", "this site", "A worker has not read the stored incidents yet, so losses may be missing from this list.", "If this lasts, check the brokers and `sitemirror check --site`."));
+        }
         sample.checkpoints().stream()
-                .filter(source -> source.ageMs() > SiteStatus.MAX_CHECKPOINT_AGE_MS)
+                .filter(source -> source.hasKnownAge() && source.ageMs() > SiteStatus.MAX_CHECKPOINT_AGE_MS)
                 .forEach(source -> result.add(new Problem(
                         "checkpoints_stale",
                         source.source(),

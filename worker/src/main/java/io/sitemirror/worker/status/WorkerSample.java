@@ -42,4 +42,8 @@ public record WorkerSample(
     public WorkerSample withSizeMargins(Map<String, Long> marginsMs) {
         return new WorkerSample(uptimeMs, flows, checkpoints, traffic, unsent, storedAges, marginsMs);
     }
+
+public boolean isConnectedTo(String site) {
+        return traffic.stream().anyMatch(entry -> entry.site().equals(site) && entry.connectionCount() > 0);
+    }
 }

@@ -14,6 +14,10 @@ function getLagMs(flow) {
   return flow.lag_ms === Number.MAX_SAFE_INTEGER ? null : flow.lag_ms;
 }
 
+function getAgeMs(checkpoint) {
+  return checkpoint.age_ms === Number.MAX_SAFE_INTEGER ? null : checkpoint.age_ms;
+}
+
 function formatDuration(milliseconds) {
   if (milliseconds === null) return "unknown";
   return milliseconds < 1000 ? `${Math.round(milliseconds)} ms` : `${(milliseconds / 1000).toFixed(1)} s`;
@@ -71,7 +75,7 @@ function renderOverview(status) {
 function renderCharts(status) {
   const timeMs = Date.now();
   const lag = new Map(status.flows.map((flow) => [flow.origin, getLagMs(flow) === null ? null : flow.lag_ms / 1000]));
-  const age = new Map(status.checkpoints.map((checkpoint) => [checkpoint.source, checkpoint.age_ms / 1000]));
+  const age = new Map(status.checkpoints.map((checkpoint) => [checkpoint.source, getAgeMs(checkpoint) === null ? null : checkpoint.age_ms / 1000]));
   history = [...history.filter((sample) => timeMs - sample.timeMs < HISTORY_MS), { timeMs, lag, age }];
   for (const name of ["lag", "age"]) {
     drawLineChart(getElement(`${name}-chart`), history.map((sample) => ({ timeMs: sample.timeMs, values: sample[name] })));
@@ -91,7 +95,7 @@ function renderTables(status) {
       formatDuration(getLagMs(flow)),
       flow.estimated_recovery_s === 0 ? "current" : formatDuration(flow.estimated_recovery_s && flow.estimated_recovery_s * 1000),
       formatCount(status.checkpoints[index].group_count),
-      formatDuration(status.checkpoints[index].age_ms),
+      formatDuration(getAgeMs(status.checkpoints[index])),
       formatCount(status.checkpoints[index].clamped_position_count),
       formatCount(status.checkpoints[index].conflict_count),
     ]),

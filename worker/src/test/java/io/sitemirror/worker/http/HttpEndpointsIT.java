@@ -85,6 +85,7 @@ class HttpEndpointsIT {
                 groupId -> new Table(List.of("Group"), List.of(List.of(groupId))),
                 groups -> groupReadiness.checkGroups(groups));
         problems.countLostOffsets("offsets_deleted", 1);
+problems.reportDataLoss("offsets_deleted", "north.orders-0", "Deleted.", "Raise the retention.");
         problems.report("partition_blocked", "<img src=x>-0", "Too large.", "Raise the limit.");
     }
 
@@ -106,18 +107,19 @@ class HttpEndpointsIT {
         assertThat(sendRequest("GET /ready?ignore=east", "localhost")).startsWith("HTTP/1.1 503");
         assertThat(sendRequest("GET /ready?ignore=east&accept=stalled", "localhost"))
                 .startsWith("HTTP/1.1 200")
-                .contains("ready\n1 of 3000 partitions from north are stalled");
+                .contains("ready\n", "1 of 3000 partitions from north are stalled", "offsets_deleted=1");
     }
 
     @Test
-    void workerWithoutItsCoordinatorIsHealthyButNoMember() throws IOException {
+    void workerWithoutItsCoordinatorIsAliveButNotHealthy() throws IOException {
         assignWorker();
         assertThat(sendRequest("GET /metrics", "localhost")).contains("sitemirror_worker_member{site=\"harbor\"} 1.0");
 
         problems.report("worker_group_unavailable", "127.0.0.1:13", "No broker answers.", "Check the brokers.");
 
         assertThat(sendRequest("GET /metrics", "localhost")).contains("sitemirror_worker_member{site=\"harbor\"} 0.0");
-        assertThat(sendRequest("GET /health", "localhost")).startsWith("HTTP/1.1 200");
+        assertThat(sendRequest("GET /health", "localhost")).startsWith("HTTP/1.1 503");
+        assertThat(sendRequest("GET /live", "localhost")).startsWith("HTTP/1.1 200");
     }
 
     @Test

@@ -1,5 +1,7 @@
 package io.sitemirror.worker.sink;
 
+import io.sitemirror.worker.status.IncidentLedger;
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.worker.kafka.ProducerIdentity;
@@ -41,6 +43,24 @@ class ForeignRecordTest extends SinkScenario {
         fixture.advanceMillis(4_000);
 
         copyRecords(1);
+        copyRecords(1);
+    }
+
+    @Test
+    void appendsNothingBehindAnIncidentUntilItIsStored() {
+        IncidentLedger incidents = fixture.problems.getIncidents();
+        incidents.attachStore();
+        fixture.startOwner();
+        copyRecords(1);
+        appendForeignRecord(false);
+fixture.advanceMillis(15_000);
+long endOffset = fixture.getLog(0).getEndOffset();
+
+        fixture.appendToAllPartitions(1);
+        fixture.advanceMillis(3_000);
+        assertThat(fixture.getLog(0).getEndOffset()).isEqualTo(endOffset);
+
+        incidents.listUnstored(1).forEach(incidents::applyStored);
         copyRecords(1);
     }
 

@@ -1,5 +1,6 @@
 package io.sitemirror.worker.sink;
 
+import org.apache.kafka.common.TopicIdPartition;
 import static io.sitemirror.testing.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -33,7 +34,7 @@ class RecordQueueTest {
 
     private final SinkFixture fixture = new SinkFixture(new Random(1), 1, 1);
     private final PartitionProblems problems =
-            new PartitionProblems(fixture.simulation, fixture.problems, new TopicPartition(SinkFixture.COPY, 0));
+            new PartitionProblems(fixture.simulation, fixture.problems, new TopicIdPartition(Uuid.ONE_UUID, 0, SinkFixture.COPY));
     private final RecordQueue queue = new RecordQueue(
             new OriginPartition("north", "orders", 0),
             problems,

@@ -92,6 +92,7 @@ public record FailoverReport(String target, List<String> unreachableSites, List<
      * @param unfinishedDeletedTopics deleted topics whose unread records a source holds and the target does not
      * @param raisedUnreadTopics topics that the group has not discovered yet, and whose first records the target lacks
      * @param topicsOutsideTopology topics that a streams group reads, and that its stored topology at the target lacks
+     * @param unreadForeignTopics copies at a source, by their names there, with unread records that an application wrote
      */
     public record Group(
             String group,
@@ -110,7 +111,7 @@ public record FailoverReport(String target, List<String> unreachableSites, List<
             List<String> unverifiedTopics,
             List<String> unfinishedDeletedTopics,
             List<String> raisedUnreadTopics,
-            List<String> topicsOutsideTopology,
+            List<String> topicsOutsideTopology, List<String> unreadForeignTopics,
             List<String> conflictSites) {}
 
     /** Returns whether there are groups, and all can start at the target with no skip and no repeat. */

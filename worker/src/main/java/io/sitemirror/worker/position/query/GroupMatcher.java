@@ -1,5 +1,6 @@
 package io.sitemirror.worker.position.query;
 
+import org.apache.commons.lang3.math.NumberUtils;
 import io.sitemirror.worker.runtime.DaemonThreads;
 import java.time.Duration;
 import java.util.HashSet;
@@ -22,17 +23,18 @@ import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.kafka.common.errors.InterruptException;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Matches the patterns of requests on another thread, and waits for at most {@code timeout}. A pattern can backtrack
- * without reading a character, which {@link GroupSelector} does not see, and a match cannot be cancelled.
- */
+/** Matches the patterns of requests with RE2/J, whose time is linear, because the thread that mirrors positions runs it. */
 public final class GroupMatcher {
     /** Plain, quoted, escaped or bracketed text, in capturing groups 1 to 4, or the separator of alternatives. */
     private static final Pattern LITERAL_TOKEN = Pattern.compile(
             "([^\\\\.\\[\\]{}()*+?^$|]+)|\\\\Q(.*?)\\\\E|\\\\(\\p{Punct})|\\[([.*+?$|(){}])]|\\|", Pattern.DOTALL);
 
+    /** A counted repetition of a group, in capturing groups 1 and 2. The compiler expands them, so nested ones multiply. */
+    private static final Pattern GROUP_REPETITION = Pattern.compile("\\)\\{(\\d{1,9})(?:,(\\d{0,9}))?}");
+
+    private static final int MAX_EXPANSION_FACTOR = 1_000;
+
     private final Duration timeout;
-    private @Nullable Future<?> lastMatch;
 
     public GroupMatcher(Duration timeout) {
         this.timeout = timeout;
@@ -65,26 +67,33 @@ public final class GroupMatcher {
         if (groupIds.isPresent()) {
             return groupIds.get()::contains;
         }
-        if (lastMatch != null && !lastMatch.isDone()) {
-            throw new PatternSyntaxException(
-                    "a worker is still matching an earlier one; name a single group, or restart the workers",
-                    expression,
-                    -1);
+        com.google.re2j.Pattern pattern = compilePattern(expression);
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        Set<String> selected = new HashSet<>();
+        for (String name : names.get()) {
+            if (System.nanoTime() - deadlineNanos > 0) {
+                throw new PatternSyntaxException("matching it takes over " + timeout.toMillis() + " ms", expression, -1);
+            }
+            if (pattern.matches(name)) {
+                selected.add(name);
+            }
         }
-        GroupSelector selector = new GroupSelector(expression);
-        List<String> candidates = names.get();
-        FutureTask<Set<String>> match =
-                new FutureTask<>(() -> candidates.stream().filter(selector).collect(Collectors.toSet()));
-        lastMatch = match;
-        DaemonThreads.createThread("group-pattern", match).start();
+        return selected::contains;
+    }
+
+    private static com.google.re2j.Pattern compilePattern(String expression) {
+        double expansionFactor = GROUP_REPETITION.matcher(expression).results()
+                .mapToDouble(match -> Math.max(1, Math.max(NumberUtils.toInt(match.group(1)), NumberUtils.toInt(match.group(2)))))
+                .reduce(1, (left, right) -> left * right);
+        if (expansionFactor > MAX_EXPANSION_FACTOR) {
+            throw new PatternSyntaxException("the product of its groups' repetition counts exceeds " + MAX_EXPANSION_FACTOR, expression, -1);
+        }
         try {
-            return match.get(timeout.toMillis(), TimeUnit.MILLISECONDS)::contains;
-        } catch (TimeoutException e) {
-            throw new PatternSyntaxException("matching it takes over " + timeout.toMillis() + " ms", expression, -1);
-        } catch (ExecutionException e) {
-            throw ExceptionUtils.asRuntimeException(e.getCause());
-        } catch (InterruptedException e) {
-            throw new InterruptException(e);
+            return com.google.re2j.Pattern.compile(expression, com.google.re2j.Pattern.DOTALL);
+        } catch (com.google.re2j.PatternSyntaxException e) {
+            throw new PatternSyntaxException(e.getDescription() + "; RE2 syntax has no lookaround or backreference", expression, -1);
+        } catch (StackOverflowError e) {
+            throw new PatternSyntaxException("it is nested too deeply", expression, -1);
         }
     }
 }

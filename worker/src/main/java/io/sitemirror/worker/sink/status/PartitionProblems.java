@@ -1,5 +1,6 @@
 package io.sitemirror.worker.sink.status;
 
+import org.apache.kafka.common.TopicIdPartition;
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.runtime.Cancellable;
@@ -34,31 +35,32 @@ public final class PartitionProblems {
     public static final String DUPLICATE_RECORDS = "duplicate_records";
     public static final String POSSIBLE_DUPLICATES = "possible_duplicates";
 
-    static final String FOREIGN_RECORDS = "foreign_records";
+    
 
     /** A retriable error is reported only after this time, which exceeds a leader election. */
     private static final Duration GRACE_PERIOD = Duration.ofSeconds(5);
 
-    private static final Duration FOREIGN_REPORT_INTERVAL = Duration.ofMinutes(1);
-    private static final Duration INCIDENT_RETENTION = Duration.ofHours(1);
+    
     private static final String DUPLICATES_FIX = "Deduplicate by the " + OriginHeader.KEY + " header.";
 
     /** Offsets of a copy that were deleted before they were in the offset syncs, as found at {@code foundNanos}. */
     public record DeletedTail(long startOffset, long endOffset, long foundNanos) {}
 
-    private final Map<String, Cancellable> incidentTimers = new HashMap<>();
+    
     private final Scheduler scheduler;
     private final ProblemRegistry registry;
-    private final String subject;
+    private final TopicIdPartition partition;
+private final String subject;
     private @Nullable KafkaException error;
     private long firstErrorNanos;
-    private @Nullable Long foreignReportNanos;
+    
     private boolean blocked;
 
-    public PartitionProblems(Scheduler scheduler, ProblemRegistry registry, TopicPartition partition) {
+    public PartitionProblems(Scheduler scheduler, ProblemRegistry registry, TopicIdPartition partition) {
         this.scheduler = scheduler;
         this.registry = registry;
-        subject = partition.toString();
+        this.partition = partition;
+subject = partition.topicPartition().toString();
     }
 
     public void setError(KafkaException newError) {
@@ -74,18 +76,14 @@ public final class PartitionProblems {
 
     /** Reports a record of another application at {@code offset}; -1 has no effect. */
     public void reportForeignRecord(long offset) {
-        long nowNanos = scheduler.getNanoTime();
-        if (offset >= 0
-                && (foreignReportNanos == null || nowNanos - foreignReportNanos >= FOREIGN_REPORT_INTERVAL.toNanos())) {
-            foreignReportNanos = nowNanos;
-            registry.report(
-                    FOREIGN_RECORDS,
-                    subject,
-                    "Another application wrote to the copy at offset " + offset
-                            + ". Copying continues, but that record reaches no other site.",
-                    "Make the application write to a topic of its own site, and give no application Write on copies.");
-            scheduleExpiry(FOREIGN_RECORDS);
+        if (offset >= 0) {
+            registry.reportForeignRecord(partition, offset);
         }
+    }
+
+    /** Returns whether appends must wait, because the next owner could not detect an incident behind them again. */
+    public boolean isIncidentUnstored() {
+        return registry.getIncidents().isAwaitingStorage(subject);
     }
 
     public boolean isBlocked() {
@@ -205,7 +203,7 @@ public final class PartitionProblems {
                 DUPLICATES_FIX);
     }
 
-    /** Clears {@link #BLOCKED}. Incidents stay until they expire, because the next owner cannot detect them again. */
+    /** Clears {@link #BLOCKED}. Incidents stay until they are acknowledged. */
     public void close() {
         registry.clear(BLOCKED, subject);
     }
@@ -224,16 +222,7 @@ public final class PartitionProblems {
 
     private void reportIncident(String kind, String cause, String fix) {
         registry.reportDataLoss(kind, subject, cause, fix);
-        scheduleExpiry(kind);
-    }
-
-    private void scheduleExpiry(String kind) {
-        Cancellable previousTimer =
-                incidentTimers.put(kind, scheduler.schedule(INCIDENT_RETENTION, () -> registry.clear(kind, subject)));
-        if (previousTimer != null) {
-            previousTimer.cancel();
         }
-    }
 
     private static Throwable unwrap(KafkaException error) {
         return error.getCause() instanceof KafkaException cause ? cause : error;

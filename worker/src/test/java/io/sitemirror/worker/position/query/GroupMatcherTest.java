@@ -1,5 +1,7 @@
 package io.sitemirror.worker.position.query;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,16 +17,30 @@ import org.junit.jupiter.params.provider.ValueSource;
 class GroupMatcherTest {
     private static final List<String> NAMES = List.of("billing", "billing.v2", "tracking");
 
-    @Test
-    void selectsByPatternAndPassesOnTheSelectorsLimit() {
-        GroupMatcher matcher = new GroupMatcher(Duration.ofMinutes(1));
+    private final GroupMatcher matcher = new GroupMatcher(Duration.ofMinutes(1));
 
-        assertThat(NAMES)
-                .filteredOn(matcher.selectGroups("(?!track).*", () -> NAMES))
-                .containsExactly("billing", "billing.v2");
-        assertThatThrownBy(() -> matcher.selectGroups("(.*a){20}b", () -> List.of("a".repeat(60))))
-                .isInstanceOf(PatternSyntaxException.class)
-                .hasMessageContaining("backtracks");
+    @Test
+    void selectsAmongManyGroupsByPattern() {
+        List<String> names = IntStream.range(0, 200_000).mapToObj(index -> "billing-consumer-" + index).toList();
+
+        assertThat(NAMES).filteredOn(matcher.selectGroups("bill.*", () -> NAMES)).containsExactly("billing", "billing.v2");
+        assertThat(names).filteredOn(matcher.selectGroups(".*-.*-.*999", () -> names)).hasSize(200);
+    }
+
+    /** A backtracking matcher needs 2^60 steps for two of these, and overflows its stack for the third. */
+    @Test
+    void answersPatternsThatMakeAMatcherBacktrack() {
+        List<String> names = List.of("billing", "a".repeat(60), "b".repeat(32_767));
+
+        assertThat(names).noneMatch(matcher.selectGroups("billing" + "(|)".repeat(60) + "x", () -> names));
+        assertThat(names).noneMatch(matcher.selectGroups("(.*a){20}b", () -> names));
+        assertThat(names).filteredOn(matcher.selectGroups("((a|b)|c)*", () -> names)).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"(?!track).*, lookaround", "((a{1000}){1000}){1000}, repetition counts"})
+    void namesWhyItRefusesAPattern(String expression, String reason) {
+        assertThatThrownBy(() -> matcher.selectGroups(expression, () -> NAMES)).isInstanceOf(PatternSyntaxException.class).hasMessageContaining(reason);
     }
 
     @ParameterizedTest
@@ -43,27 +59,11 @@ class GroupMatcherTest {
         assertThat(GroupMatcher.parseGroupIds(expression)).isEmpty();
     }
 
-    /** The selector is the only means of ending a match. This one has 2^24 paths, which exceeds its limit of steps. */
     @Test
-    void matchThatBacktracksWithoutReadingEndsAtTheLimit() {
-        GroupSelector selector = new GroupSelector("billing" + "(|)".repeat(24) + "x");
+    void endsAtItsTimeoutAndStillSelectsByName() {
+        GroupMatcher expired = new GroupMatcher(Duration.ofMillis(-1));
 
-        KnownBug.expectFailure(
-                "group-pattern-backtracks-without-input",
-                "to raise a throwable",
-                () -> assertThatThrownBy(() -> selector.test("billing")).isInstanceOf(PatternSyntaxException.class));
-    }
-
-    /** The pattern has 2^26 paths, none of which reads a character. */
-    @Test
-    void abandonsAPatternThatBacktracksWithoutReadingAndStillSelectsByName() {
-        GroupMatcher matcher = new GroupMatcher(Duration.ofMillis(1));
-
-        assertThatThrownBy(() -> matcher.selectGroups("(|)".repeat(26) + "(?!)", () -> List.of("billing")))
-                .isInstanceOf(PatternSyntaxException.class)
-                .hasMessageContaining("takes over 1 ms");
-        assertThat(NAMES)
-                .filteredOn(matcher.selectGroups("billing", () -> NAMES))
-                .containsExactly("billing");
+        assertThatThrownBy(() -> expired.selectGroups("b.*", () -> NAMES)).isInstanceOf(PatternSyntaxException.class).hasMessageContaining("takes over");
+        assertThat(NAMES).filteredOn(expired.selectGroups("billing", () -> NAMES)).containsExactly("billing");
     }
 }

@@ -1,0 +1,28 @@
+# A loss stays until it is acknowledged
+
+**Problem.** An incident was a timer of one hour in the worker that found it. A restart or the hour's end left "No problems", and `verify` cannot compare records that both sites have deleted.
+
+| Decision | Alternative, and why not |
+|---|---|
+| A topic of its own, which every worker follows on an existing event loop | The catalog republishes its whole state for each record, and a retention loss has one incident per partition. |
+| One key per kind and partition, with the latest incident | One key per incident grows without bound while an application writes to a copy. The log still has every range. |
+| An acknowledgement names the incident's ID under a second key | A tombstone would remove an incident that arrived after the operator looked, and a takeover would find a foreign record again. |
+| Every worker reports all incidents, and `status` takes the maximum | If only the leader did, they would vanish during its takeover. |
+| A partition's appends wait for its first open incident to be stored | Otherwise a crash after the append hides the gap from the successor. Later incidents of that kind do not wait, so a copy that lags behind retention is not slowed further. |
+| `/ready` names incidents, but does not fail | Waiting restores no record. The groups that would skip one have `position_below_log_start`, which does fail it. |
+
+## Records that an application wrote to a copy
+
+A failback exited with 0 while 6 of 30 records existed only in the source's copy. The source now compares each group's committed offsets with the last foreign offset of the open incident.
+Only groups that have had clients there count. `ForeignRecordInspector` uses only the summaries of the shard's engine.
+
+A sink finds such a record with its next append, but in an idle copy only after up to 10 s. A query for at most 32 stopped groups per worker therefore also reads the last 8 offsets of their copies. Doing so for all groups
+would cost a fetch per partition for each poll of a mass move, on the thread that translates positions.
+
+**What remains.**
+
+- A larger move within those 10 s. A record that carries a forwarded origin header is also found only by the sink.
+- The sink finds a foreign record only after its own next append. A crash before the incident is stored leaves it below the tail that a successor reads.
+- Acknowledged keys are never deleted: two per kind and partition.
+
+**Tests.** `IncidentLogIT`, `ForeignRecordTest`, `ForeignRecordInspectorTest`.

@@ -1,0 +1,121 @@
+package io.sitemirror.worker.position;
+
+import io.sitemirror.worker.topic.AdoptedPrefix;
+import java.util.Collections;
+import java.util.stream.Collectors;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import io.sitemirror.worker.proto.GroupSummary;
+import java.util.HashMap;
+import io.sitemirror.worker.status.Incident;
+import java.util.List;
+import io.sitemirror.worker.kafka.fetch.LogReader;
+import java.util.Map;
+import java.util.Objects;
+import io.sitemirror.client.OriginPartition;
+import io.sitemirror.worker.proto.PositionsResponse;
+import java.util.function.Predicate;
+import io.sitemirror.worker.status.ProblemRegistry;
+import io.sitemirror.worker.topic.RemoteTopic;
+import io.sitemirror.worker.runtime.Scheduler;
+import java.util.Set;
+import org.apache.commons.lang3.StringUtils;
+import io.sitemirror.worker.topic.TopicCatalog;
+import org.apache.kafka.common.TopicIdPartition;
+import java.util.TreeSet;
+/** Adds to a source's summaries the copies in which a move would leave another application's records unread. */
+final class ForeignRecordInspector {
+    /** Up to this many groups per worker, a query also reads the ends of their copies. A sink looks at an idle one only every 10 s. */
+    private static final int MAX_PROBED_GROUP_COUNT = 32;
+
+    private final Scheduler scheduler;
+    private final LogReader logs;
+    private final ProblemRegistry problems;
+    private final TopicCatalog catalog;
+    private final String target;
+
+    ForeignRecordInspector(Scheduler scheduler, LogReader logs, ProblemRegistry problems, TopicCatalog catalog, String target) {
+        this.scheduler = scheduler;
+        this.logs = logs;
+        this.problems = problems;
+        this.catalog = catalog;
+        this.target = target;
+    }
+
+    /** {@code listPositions} returns the positions of a group at this site. */
+    CompletableFuture<PositionsResponse> inspectGroups(PositionsResponse response, Function<String, List<GroupSummary.Position>> listPositions) {
+        Predicate<GroupSummary> hasStoppedHere = group -> !group.getActive() && !group.getWithoutLocalClients();
+        boolean probing = response.getGroupsList().stream().filter(hasStoppedHere).count() <= MAX_PROBED_GROUP_COUNT;
+        Set<String> affectedTopics = findLastOffsets().keySet().stream()
+                .map(subject -> catalog.remoteTopics().get(StringUtils.substringBeforeLast(subject, "-")))
+                .filter(Objects::nonNull)
+                .map(this::getTargetName)
+                .collect(Collectors.toSet());
+        Map<String, List<GroupSummary.Position>> positionsByGroup = new HashMap<>();
+        for (GroupSummary group : response.getGroupsList()) {
+            if (!group.getWithoutLocalClients() && ((probing && !group.getActive()) || !Collections.disjoint(affectedTopics, group.getMirroredTopicsMap().keySet()))) {
+                positionsByGroup.put(group.getGroup(), listPositions.apply(group.getGroup()).stream().filter(position -> isRead(group, position)).toList());
+            }
+        }
+        if (positionsByGroup.isEmpty()) {
+            return CompletableFuture.completedFuture(response);
+        }
+        Map<TopicIdPartition, Long> startOffsets = new HashMap<>();
+        if (probing) {
+            response.getGroupsList().stream().filter(hasStoppedHere)
+                    .flatMap(group -> positionsByGroup.getOrDefault(group.getGroup(), List.of()).stream())
+                    .forEach(position -> startOffsets.merge(getPartition(position), getFirstUnreadOffset(position), Math::min));
+        }
+        return CopyTailProbe.findForeignRecords(scheduler, logs, startOffsets, problems::reportForeignRecord)
+                .thenApply(unprobed -> addResults(response, positionsByGroup, unprobed));
+    }
+
+    private PositionsResponse addResults(PositionsResponse response, Map<String, List<GroupSummary.Position>> positionsByGroup, Set<TopicIdPartition> unprobed) {
+        Map<String, Long> lastOffsets = findLastOffsets();
+        boolean loaded = problems.getIncidents().isLoaded();
+        PositionsResponse.Builder result = response.toBuilder();
+        for (GroupSummary.Builder group : result.getGroupsBuilderList()) {
+            Set<String> topics = new TreeSet<>();
+            for (GroupSummary.Position position : positionsByGroup.getOrDefault(group.getGroup(), List.of())) {
+                TopicIdPartition partition = getPartition(position);
+                if (lastOffsets.getOrDefault(partition.topicPartition().toString(), -1L) >= getFirstUnreadOffset(position)) {
+                    topics.add(position.getTopic());
+                } else if (!loaded || unprobed.contains(partition)) {
+                    group.setLookupPending(true);
+                }
+            }
+            group.addAllUnreadForeignTopics(topics);
+        }
+        return result.build();
+    }
+
+    /** Returns the last foreign offset of each partition with an open incident. */
+    private Map<String, Long> findLastOffsets() {
+        return problems.getIncidents().listOpenIncidents().stream()
+                .filter(incident -> incident.kind().equals(Incident.FOREIGN_RECORDS))
+                .collect(Collectors.toMap(Incident::subject, Incident::lastOffset));
+    }
+
+    /** Returns whether {@code position} is in a copy that {@code group} reads and that the target may learn of. */
+    private boolean isRead(GroupSummary group, GroupSummary.Position position) {
+        RemoteTopic copy = catalog.remoteTopics().get(position.getTopic());
+        return copy != null
+                && position.getPartition() < copy.partitionCount()
+                && group.containsMirroredTopics(getTargetName(copy))
+                && !group.getUnmatchedTopicsList().contains(getTargetName(copy));
+    }
+
+    /** The records that another replicator wrote have no origin header either. */
+    private long getFirstUnreadOffset(GroupSummary.Position position) {
+        AdoptedPrefix prefix = catalog.findAdoptedPrefix(getPartition(position));
+        return Math.max(position.getCommittedOffset(), prefix == null ? 0 : prefix.copyEndOffset());
+    }
+
+    private TopicIdPartition getPartition(GroupSummary.Position position) {
+        return new TopicIdPartition(Objects.requireNonNull(catalog.remoteTopics().get(position.getTopic())).topicId(), position.getPartition(), position.getTopic());
+    }
+
+    private String getTargetName(RemoteTopic copy) {
+        return new OriginPartition(copy.origin().site(), copy.origin().name(), 0).toLocalPartition(target).topic();
+    }
+}

@@ -1,0 +1,97 @@
+package io.sitemirror.worker.progress;
+
+import io.sitemirror.worker.kafka.fetch.BrokerRangeReader;
+import java.nio.ByteBuffer;
+import org.apache.kafka.common.header.Header;
+import java.io.IOException;
+import io.sitemirror.worker.status.Incident;
+import io.sitemirror.worker.status.IncidentLedger;
+import org.apache.kafka.common.IsolationLevel;
+import io.sitemirror.worker.status.Json;
+import io.sitemirror.worker.kafka.KafkaClients;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import java.util.List;
+import io.sitemirror.worker.kafka.fetch.LogRecord;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Map;
+import org.apache.commons.lang3.ObjectUtils;
+import io.sitemirror.worker.kafka.produce.ProduceBatch;
+import org.apache.kafka.clients.producer.ProducerConfig;
+import io.sitemirror.worker.kafka.ProducerIdentity;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import io.sitemirror.worker.kafka.fetch.RangeReader;
+import org.apache.kafka.common.serialization.StringSerializer;
+import io.sitemirror.worker.topic.admin.TopicAdmin;
+import io.sitemirror.worker.topic.TopicNames;
+import org.apache.kafka.common.TopicPartition;
+import static java.nio.charset.StandardCharsets.UTF_8;
+/**
+ * The format of the incident topic. Only workers write incidents and only the command writes acknowledgements, under
+ * separate keys, so neither can overwrite what the other has not seen.
+ */
+public final class IncidentRecords {
+    public static final TopicPartition PARTITION = new TopicPartition(TopicNames.INTERNAL_PREFIX + "incidents", 0);
+
+    private static final Logger LOG = LoggerFactory.getLogger(IncidentRecords.class);
+    private static final String INCIDENT_PREFIX = "v1/incident/";
+    private static final String ACKNOWLEDGEMENT_PREFIX = "v1/acknowledged/";
+
+    private IncidentRecords() {}
+
+    /** Reads the unacknowledged incidents. */
+    public static List<Incident> readOpenIncidents(KafkaClients clients) {
+        IncidentLedger ledger = new IncidentLedger();
+        try (RangeReader reader = new BrokerRangeReader(clients, IsolationLevel.READ_UNCOMMITTED)) {
+            reader.readRanges(reader.getLogRanges(List.of(PARTITION)), (unused, record) -> {
+                applyRecord(ledger, record);
+                return true;
+            });
+        }
+        return ledger.listOpenIncidents();
+    }
+
+    /** Stores the acknowledgement of each of {@code incidents}, and waits for the brokers. */
+    public static void acknowledgeIncidents(KafkaClients clients, List<Incident> incidents) {
+        Map<String, Object> properties = clients.createProperties("acknowledge");
+        properties.put(ProducerConfig.ACKS_CONFIG, "all");
+        try (KafkaProducer<String, byte[]> producer = clients.createProducer(properties, new StringSerializer())) {
+            incidents.stream()
+                    .map(incident -> producer.send(new ProducerRecord<>(PARTITION.topic(), PARTITION.partition(), ACKNOWLEDGEMENT_PREFIX + incident.toKey(), incident.id().getBytes(UTF_8))))
+                    .toList()
+                    .forEach(TopicAdmin::getResult);
+        }
+    }
+
+    static ProduceBatch encodeIncidents(List<Incident> incidents) {
+        ProduceBatch.Builder batch = new ProduceBatch.Builder(ProducerIdentity.NONE, -1, "none", 0);
+        incidents.forEach(incident -> batch.addRecord(incident.timeMs(), UTF_8.encode(INCIDENT_PREFIX + incident.toKey()), ByteBuffer.wrap(Json.encode(incident)), new Header[0]));
+        return batch.build();
+    }
+
+    /** Ignores the keys of later versions. */
+    static void applyRecord(IncidentLedger ledger, LogRecord record) {
+        if (record.key() == null || record.value() == null) {
+            return;
+        }
+        String key = UTF_8.decode(record.key().duplicate()).toString();
+        String value = UTF_8.decode(record.value().duplicate()).toString();
+        if (key.startsWith(ACKNOWLEDGEMENT_PREFIX)) {
+            ledger.applyAcknowledgement(key.substring(ACKNOWLEDGEMENT_PREFIX.length()), value);
+        } else if (key.startsWith(INCIDENT_PREFIX)) {
+            try {
+                ledger.applyStored(decodeIncident(value));
+            } catch (IOException e) {
+                LOG.warn("Skipping offset {} of {}: {}", record.offset(), PARTITION.topic(), e.getMessage());
+            }
+        }
+    }
+
+    private static Incident decodeIncident(String json) throws IOException {
+        Incident incident = Json.decode(json.getBytes(UTF_8), Incident.class);
+        if (incident == null || !ObjectUtils.allNotNull(incident.id(), incident.kind(), incident.subject())) {
+            throw new IOException("Expected an object with id, kind and subject");
+        }
+        return incident;
+    }
+}
