@@ -146,9 +146,9 @@ class SecuredDeploymentIT {
         }
 
         assertThat(harbor.runCommand(0, "check")).doesNotContain("FAILURE");
-checkAcknowledgement();
+        checkAcknowledgement();
 
-assertThat(harbor.stopWorker()).contains("Worker stopped").doesNotContain(harbor.password);
+        assertThat(harbor.stopWorker()).contains("Worker stopped").doesNotContain(harbor.password);
         writeConfig(north, east);
         waitUntil(() -> assertThat(north.runCommand(0, "status"))
                 .contains("No problems.")
@@ -188,7 +188,8 @@ assertThat(harbor.stopWorker()).contains("Worker stopped").doesNotContain(harbor
                 .contains(
                         "OK      permissions",
                         "WARNING replication factor",
-                        "OK      writers of copies", "OK      hidden topics",
+                        "OK      writers of copies",
+                        "OK      hidden topics",
                         "WARNING flush.messages",
                         "OK      unclean election",
                         "OK      retention.bytes");
@@ -227,13 +228,19 @@ assertThat(harbor.stopWorker()).contains("Worker stopped").doesNotContain(harbor
     }
 
     private void checkAcknowledgement() throws Exception {
-        try (KafkaProducer<String, String> producer = new KafkaProducer<>(Map.of("bootstrap.servers", testbed.getBootstrapServers(harbor.name)), new StringSerializer(), new StringSerializer())) {
-            producer.send(new ProducerRecord<>("north.orders", 0, null, "foreign")).get();
+        try (KafkaProducer<String, String> producer = new KafkaProducer<>(
+                Map.of("bootstrap.servers", testbed.getBootstrapServers(harbor.name)),
+                new StringSerializer(),
+                new StringSerializer())) {
+            producer.send(new ProducerRecord<>("north.orders", 0, null, "foreign"))
+                    .get();
         }
         sendOrders(north, 0, 1);
-        waitUntil(() -> assertThat(harbor.runCommand(1, "acknowledge")).contains("Open: foreign_records north.orders-0"));
+        waitUntil(
+                () -> assertThat(harbor.runCommand(1, "acknowledge")).contains("Open: foreign_records north.orders-0"));
         assertThat(harbor.runCommand(1, "acknowledge", "--topic=north.other")).contains("No incident matches");
-        assertThat(harbor.runCommand(0, "acknowledge", "--topic=north.orders")).contains("Acknowledged: foreign_records");
+        assertThat(harbor.runCommand(0, "acknowledge", "--topic=north.orders"))
+                .contains("Acknowledged: foreign_records");
         waitUntil(() -> assertThat(harbor.runCommand(0, "status")).contains("No problems."));
     }
 

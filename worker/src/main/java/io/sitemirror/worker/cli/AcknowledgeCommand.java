@@ -1,24 +1,26 @@
 package io.sitemirror.worker.cli;
 
-import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
-import picocli.CommandLine.Command;
-import picocli.CommandLine.Model.CommandSpec;
-import java.io.IOException;
-import io.sitemirror.worker.status.Incident;
-import io.sitemirror.worker.progress.IncidentRecords;
+import io.sitemirror.worker.config.NamePattern;
 import io.sitemirror.worker.kafka.KafkaClients;
-import org.apache.kafka.common.KafkaException;
+import io.sitemirror.worker.progress.IncidentRecords;
+import io.sitemirror.worker.status.Incident;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import picocli.CommandLine.Mixin;
-import io.sitemirror.worker.config.NamePattern;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
 
-@Command(name = "acknowledge", description = "Remove losses and other incidents from a site's status. Without a selection, list them all.")
+@Command(
+        name = "acknowledge",
+        description = "Remove losses and other incidents from a site's status. Without a selection, list them all.")
 final class AcknowledgeCommand implements Callable<Integer> {
     record Report(List<Incident> acknowledged, List<Incident> open) {}
 
@@ -28,10 +30,16 @@ final class AcknowledgeCommand implements Callable<Integer> {
     @Mixin
     private Output output;
 
-    @Option(names = "--kind", paramLabel = "KIND", description = "Select the incidents of this kind, such as offsets_deleted.")
+    @Option(
+            names = "--kind",
+            paramLabel = "KIND",
+            description = "Select the incidents of this kind, such as offsets_deleted.")
     private @Nullable String kind;
 
-    @Option(names = "--topic", paramLabel = "PATTERN", description = "Select the incidents of the copies that match, such as north.orders.")
+    @Option(
+            names = "--topic",
+            paramLabel = "PATTERN",
+            description = "Select the incidents of the copies that match, such as north.orders.")
     private @Nullable NamePattern topic;
 
     @Option(names = "--all", description = "Select all incidents.")
@@ -51,20 +59,27 @@ final class AcknowledgeCommand implements Callable<Integer> {
         try {
             Map<Boolean, List<Incident>> incidents = IncidentRecords.readOpenIncidents(clients).stream()
                     .collect(Collectors.partitioningBy(incident -> all || (filtered && isSelected(incident))));
-            Report report = new Report(incidents.getOrDefault(true, List.of()), incidents.getOrDefault(false, List.of()));
+            Report report =
+                    new Report(incidents.getOrDefault(true, List.of()), incidents.getOrDefault(false, List.of()));
             if (!report.acknowledged().isEmpty()) {
                 IncidentRecords.acknowledgeIncidents(clients, report.acknowledged());
             }
             output.printReport(report, () -> printReport(report, filtered));
-            return ExitCode.fromResult(filtered ? !report.acknowledged().isEmpty() : report.open().isEmpty());
+            return ExitCode.fromResult(
+                    filtered ? !report.acknowledged().isEmpty() : report.open().isEmpty());
         } catch (KafkaException e) {
-            throw new IOException("Cannot access " + IncidentRecords.PARTITION.topic() + " at site " + site.name() + ": " + e.getMessage(), e);
+            throw new IOException(
+                    "Cannot access " + IncidentRecords.PARTITION.topic() + " at site " + site.name() + ": "
+                            + e.getMessage(),
+                    e);
         }
     }
 
     private boolean isSelected(Incident incident) {
         return (kind == null || kind.strip().equalsIgnoreCase(incident.kind()))
-                && (topic == null || topic.matches(incident.subject()) || topic.matches(incident.subject().replaceFirst("-\\d+$", "")));
+                && (topic == null
+                        || topic.matches(incident.subject())
+                        || topic.matches(incident.subject().replaceFirst("-\\d+$", "")));
     }
 
     private void printReport(Report report, boolean filtered) {
@@ -73,10 +88,14 @@ final class AcknowledgeCommand implements Callable<Integer> {
             output.printLine("No incident matches --kind and --topic.");
         }
         report.open().forEach(incident -> printIncident("Open", incident));
-        output.printLine(report.open().isEmpty() ? "No incident is open." : report.open().size() + " open. Acknowledge them with --kind, --topic or --all.");
+        output.printLine(
+                report.open().isEmpty()
+                        ? "No incident is open."
+                        : report.open().size() + " open. Acknowledge them with --kind, --topic or --all.");
     }
 
     private void printIncident(String state, Incident incident) {
-        output.printLine(state + ": " + incident.kind() + " " + incident.subject() + ": " + incident.toProblem().cause());
+        output.printLine(state + ": " + incident.kind() + " " + incident.subject() + ": "
+                + incident.toProblem().cause());
     }
 }

@@ -4,8 +4,10 @@ import io.sitemirror.worker.config.ConfigReader;
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.config.NamePattern;
 import io.sitemirror.worker.position.query.FailoverReport;
+import io.sitemirror.worker.preflight.BudgetCoverageCheck;
 import io.sitemirror.worker.preflight.ClusterCheck;
 import io.sitemirror.worker.preflight.Findings;
+import io.sitemirror.worker.preflight.StatusCheck;
 import io.sitemirror.worker.status.SiteStatus;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -19,7 +21,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "check",
         description =
-                "Validate the file; with a site, also connectivity, permissions, durability, retention and budget. Warnings do not change the exit code.")
+                "Validate the file; with a site, also connectivity, permissions, durability, retention, budget and schema IDs. It fails if a promise is known to break; warnings do not change the exit code.")
 final class CheckCommand implements Callable<Integer> {
     @Option(names = "--config", required = true, paramLabel = "FILE", description = "The configuration file.")
     private Path file;
@@ -42,6 +44,7 @@ final class CheckCommand implements Callable<Integer> {
                         "configuration",
                         "Link " + name + " between " + link.site() + " and " + String.join(", ", link.peers())
                                 + " has a budget of " + link.budget() + "."));
+        BudgetCoverageCheck.run(config, findings);
         if (!config.tls().enabled()) {
             findings.addWarning(
                     "tls",
@@ -61,25 +64,15 @@ final class CheckCommand implements Callable<Integer> {
             SiteStatus status = checkLocalWorkers(site, workers);
             site.getOtherSites().forEach(peer -> checkPeer(workers, peer, status != null));
             output.showProgress("Checking brokers and sampling the load");
-            boolean current = status != null
-                    && status.flows().stream()
-                            .allMatch(flow -> Double.valueOf(0).equals(flow.estimatedRecoveryS()));
-            ClusterCheck.run(
-                    site.config(), site.name(), status != null && current ? status.links() : List.of(), findings);
+            ClusterCheck.run(site.config(), site.name(), status, findings);
         }
     }
 
     private @Nullable SiteStatus checkLocalWorkers(LocalSite site, WorkerClient workers) throws InterruptedException {
+        SiteStatus status = null;
         try {
-            SiteStatus status = workers.fetchStatus();
-            findings.addSuccess(
-                    "workers",
-                    status.workers().stream()
-                                    .filter(SiteStatus.Worker::reachable)
-                                    .count() + " of " + status.workers().size() + " answer.");
-            status.problems()
-                    .forEach(problem -> findings.addWarning(
-                            problem.kind(), problem.subject() + ": " + problem.cause(), problem.fix()));
+            status = workers.fetchStatus();
+            StatusCheck.run(status, findings);
             List<String> groups =
                     workers.createPositionsClient().planFailover(new NamePattern(".*"), null).groups().stream()
                             .filter(group -> !group.missedTopics().isEmpty())
@@ -94,11 +87,14 @@ final class CheckCommand implements Callable<Integer> {
             }
             return status;
         } catch (IOException e) {
-            findings.addWarning(
+            findings.addResult(
+                    status == null ? Findings.Severity.WARNING : Findings.Severity.FAILURE,
                     "workers",
                     String.valueOf(e.getMessage()),
-                    "Start them with 'sitemirror worker', or correct the site's seed addresses.");
-            return null;
+                    status == null
+                            ? "Start them with 'sitemirror worker', or correct the site's seed addresses."
+                            : "Resolve the problems that 'sitemirror status' names.");
+            return status;
         }
     }
 

@@ -154,7 +154,10 @@ final class FailoverCommand implements Callable<Integer> {
                     "only its source still has unread records of the deleted or truncated",
                     group.unfinishedDeletedTopics(),
                     "Let it read them there first, or start it here without them.");
-            printTopics(group, "only its source has the unread records that an application wrote to", group.unreadForeignTopics(),
+            printTopics(
+                    group,
+                    "only its source has the unread records that an application wrote to",
+                    group.unreadForeignTopics(),
                     "Stop that application, and let the group read them there first. To give them up, run 'sitemirror acknowledge' there.");
             printTopics(
                     group,

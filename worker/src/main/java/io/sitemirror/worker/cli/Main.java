@@ -19,7 +19,8 @@ import picocli.CommandLine.ScopeType;
         subcommands = {
             WorkerCommand.class,
             CheckCommand.class,
-            StatusCommand.class, AcknowledgeCommand.class,
+            StatusCommand.class,
+            AcknowledgeCommand.class,
             PositionsCommand.class,
             FailoverCommand.class,
             ResetOffsetsCommand.class,

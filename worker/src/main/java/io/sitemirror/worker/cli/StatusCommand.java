@@ -97,8 +97,14 @@ final class StatusCommand implements Callable<Integer> {
                 .mapToInt(Integer::intValue)
                 .sum();
         output.printLine("");
-        boolean complete = status.workers().stream().allMatch(SiteStatus.Worker::reachable) && status.workers().stream().anyMatch(SiteStatus.Worker::leader);
-        output.printLine(problemCount == 0 ? (complete ? "No problems." : "Problems are unknown, because a worker does not answer or has no assignment.") : "Problems, counted per worker: " + status.problemCounts());
+        boolean complete = status.workers().stream().allMatch(SiteStatus.Worker::reachable)
+                && status.workers().stream().anyMatch(SiteStatus.Worker::leader);
+        output.printLine(
+                problemCount == 0
+                        ? (complete
+                                ? "No problems."
+                                : "Problems are unknown, because a worker does not answer or has no assignment.")
+                        : "Problems, counted per worker: " + status.problemCounts());
         for (Problem problem : status.problems()) {
             output.printLine("  " + problem.kind() + " " + problem.subject() + ": " + problem.cause());
             output.printLine("    Fix: " + problem.fix());

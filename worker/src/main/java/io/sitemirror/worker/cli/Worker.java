@@ -110,7 +110,7 @@ final class Worker {
         register(LinkBudgets.start(site, config, transport, transport.getPacers(), membership, problems));
         OffsetSyncs offsetSyncs = register(OffsetSyncs.start(config, clients, internalTopics, catalog, problems));
         IncidentLog.start(offsetSyncs.getLogClients(), internalTopics, problems);
-offsetSyncs.followLeadership(site, membership);
+        offsetSyncs.followLeadership(site, membership);
         RetentionService retention = register(RetentionService.start(
                 site,
                 config,
@@ -234,7 +234,11 @@ offsetSyncs.followLeadership(site, membership);
         StatusService status = new StatusService(site, config, transport, membership, reporter);
         PositionsClient positions = new PositionsClient(transport, site, List.of(addresses.advertised()));
         operations.scheduleWithFixedDelay(reporter::recordSample, 0, 1, TimeUnit.SECONDS);
-operations.scheduleWithFixedDelay(() -> shared.clients().getThrottleMonitor().publishProblems(problems, System.nanoTime()), 1, 1, TimeUnit.SECONDS);
+        operations.scheduleWithFixedDelay(
+                () -> shared.clients().getThrottleMonitor().publishProblems(problems, System.nanoTime()),
+                1,
+                1,
+                TimeUnit.SECONDS);
         operations.scheduleWithFixedDelay(
                 new ConfigReloader(localSite.configFile(), site, config, problems)::pollFile,
                 0,

@@ -44,8 +44,6 @@ public final class NamePattern {
         }
     }
 
-    
-
     @Override
     public boolean equals(Object other) {
         return other instanceof NamePattern otherPattern && toString().equals(otherPattern.toString());

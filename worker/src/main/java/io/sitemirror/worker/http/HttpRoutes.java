@@ -109,7 +109,7 @@ final class HttpRoutes implements HttpHandler {
             case "/status.js", "/charts.js" -> readResource(uri.getPath().substring(1), "text/javascript");
             case "/status.css" -> readResource("status.css", "text/css");
             case "/live" -> Response.ofText(200, "ok");
-case "/health" -> checkHealth();
+            case "/health" -> checkHealth();
             case "/ready" -> {
                 List<String> patterns = getParameters(uri, "group");
                 if (!patterns.isEmpty()) {
@@ -136,7 +136,8 @@ case "/health" -> checkHealth();
                                 status.getLinkBudgets(),
                                 status.createWorkerReport()));
             default ->
-                Response.ofText(404, "Unknown path. Available: / /live /health /ready /status /positions?group=ID /metrics");
+                Response.ofText(
+                        404, "Unknown path. Available: / /live /health /ready /status /positions?group=ID /metrics");
         };
     }
 
@@ -144,7 +145,10 @@ case "/health" -> checkHealth();
         if (!status.isMember()) {
             return Response.ofText(503, "The worker has not joined its site's worker group.");
         }
-        return status.reachesCoordinator() ? Response.ofText(200, "ok") : Response.ofText(503, "The worker cannot reach its group coordinator; `sitemirror status` names the cause.");
+        return status.reachesCoordinator()
+                ? Response.ofText(200, "ok")
+                : Response.ofText(
+                        503, "The worker cannot reach its group coordinator; `sitemirror status` names the cause.");
     }
 
     private static Response createReadinessResponse(List<String> failures, List<String> warnings, int failureCode) {

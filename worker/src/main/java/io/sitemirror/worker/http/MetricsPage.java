@@ -76,7 +76,10 @@ final class MetricsPage {
                         "Current problems. The status command shows the cause and fix of each.",
                         Map.Entry::getValue);
         new Series<>(report.incidentCounts().entrySet(), entry -> Labels.of("kind", entry.getKey()))
-                .addGauge("unacknowledged_incidents", "Losses and other incidents of the whole site that await `sitemirror acknowledge`. Every worker reports all.", Map.Entry::getValue);
+                .addGauge(
+                        "unacknowledged_incidents",
+                        "Losses and other incidents of the whole site that await `sitemirror acknowledge`. Every worker reports all.",
+                        Map.Entry::getValue);
         new Series<>(report.lostOffsetCounts().entrySet(), entry -> Labels.of("kind", entry.getKey()))
                 .addCounter(
                         "lost_offsets",
@@ -137,7 +140,8 @@ final class MetricsPage {
         new Series<>(checkpoints, checkpoint -> Labels.of("source", checkpoint.source()))
                 .addGauge(
                         "checkpoint_age_seconds",
-                        "Time since all commits at the source were last known to be translated. Rises while nothing arrives. NaN while it is unknown.", checkpoint -> checkpoint.hasKnownAge() ? checkpoint.ageMs() / 1e3 : Double.NaN)
+                        "Time since all commits at the source were last known to be translated. Rises while nothing arrives. NaN while it is unknown.",
+                        checkpoint -> checkpoint.hasKnownAge() ? checkpoint.ageMs() / 1e3 : Double.NaN)
                 .addGauge("groups", "Groups whose positions are imported.", CheckpointStatus::groupCount)
                 .addGauge("group_conflicts", "Groups that advance at several sites.", CheckpointStatus::conflictCount)
                 .addGauge(

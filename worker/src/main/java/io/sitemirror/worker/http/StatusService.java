@@ -46,7 +46,7 @@ import org.jspecify.annotations.Nullable;
 public final class StatusService {
     static final String GROUP_UNAVAILABLE = "worker_group_unavailable";
 
-private static final byte[] WORKER_REQUEST = {1, 0};
+    private static final byte[] WORKER_REQUEST = {1, 0};
     private static final byte[] SITE_REQUEST = {1, 1};
     private static final byte[] PING_REQUEST = {1, 2};
     private static final byte[] CONNECTIONS_REQUEST = {1, 3};

@@ -66,6 +66,7 @@ public final class BrokerClient {
     private final BufferRecycler buffers = new BufferRecycler();
     private final ConnectionLimit connectionLimit = new ConnectionLimit();
     private final ConnectionRouter router;
+    private ThrottleMonitor throttles = new ThrottleMonitor();
 
     /** The connections that queued requests are waiting to be established. */
     private final Set<String> connectingIds = new HashSet<>();
@@ -113,6 +114,10 @@ public final class BrokerClient {
 
     public TopicMetadata getMetadata() {
         return metadata;
+    }
+
+    void setThrottleMonitor(ThrottleMonitor sharedMonitor) {
+        throttles = sharedMonitor;
     }
 
     public OutageDetector getOutageDetector() {
@@ -378,6 +383,9 @@ public final class BrokerClient {
     private <R extends AbstractResponse> void complete(
             ClientResponse response, Consumer<R> onResponse, Consumer<KafkaException> onFailure) {
         if (response.hasResponse()) {
+            if (response.responseBody().throttleTimeMs() > 0) {
+                throttles.recordThrottle(response.requestHeader().apiKey(), System.nanoTime());
+            }
             callbackExecutor.execute(() -> {
                 outageDetector.recordResponse(System.nanoTime());
                 onResponse.accept((R) response.responseBody());

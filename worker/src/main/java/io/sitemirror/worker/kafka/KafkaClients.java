@@ -55,6 +55,7 @@ public final class KafkaClients {
 
     private final Consumer<Map<String, Object>> adjustProperties;
     private final Time systemTime;
+    private final ThrottleMonitor throttles;
     private @Nullable SiteEventLoops eventLoops;
 
     public KafkaClients(Map<String, ?> siteProperties) {
@@ -62,13 +63,15 @@ public final class KafkaClients {
     }
 
     KafkaClients(Map<String, ?> siteProperties, Time systemTime) {
-        this(new ObservableValue<>(Map.copyOf(siteProperties)), properties -> {}, systemTime);
+        this(new ObservableValue<>(Map.copyOf(siteProperties)), properties -> {}, systemTime, new ThrottleMonitor());
     }
 
     private KafkaClients(
             ObservableValue<Map<String, ?>> siteProperties,
             Consumer<Map<String, Object>> adjustProperties,
-            Time systemTime) {
+            Time systemTime,
+            ThrottleMonitor throttles) {
+        this.throttles = throttles;
         this.siteProperties = siteProperties;
         this.adjustProperties = adjustProperties;
         this.systemTime = systemTime;
@@ -200,7 +203,14 @@ public final class KafkaClients {
 
     /** Starts a thread named {@code name} with its own broker connections. */
     public KafkaEventLoop startEventLoop(String name) {
-        return retainEventLoops().startEventLoop(name, () -> createProperties(name));
+        KafkaEventLoop eventLoop = retainEventLoops().startEventLoop(name, () -> createProperties(name));
+        eventLoop.execute(() -> eventLoop.getBrokerClient().setThrottleMonitor(throttles));
+        return eventLoop;
+    }
+
+    /** Returns the monitor of all event loops of this factory and of those that are derived from it. */
+    public ThrottleMonitor getThrottleMonitor() {
+        return throttles;
     }
 
     private synchronized SiteEventLoops retainEventLoops() {
@@ -211,7 +221,7 @@ public final class KafkaClients {
     }
 
     private KafkaClients withAdjustment(Consumer<Map<String, Object>> adjustment) {
-        return new KafkaClients(siteProperties, adjustProperties.andThen(adjustment), systemTime);
+        return new KafkaClients(siteProperties, adjustProperties.andThen(adjustment), systemTime, throttles);
     }
 
     /** After a clock step, the timeouts of pending calls are wrong, so those calls end at once. */

@@ -105,7 +105,9 @@ public final class CheckpointService implements AutoCloseable {
             PositionMirror mirror = new PositionMirror(
                     site, context, transport, membership, config, catalog, new LegacyEngine.Factory());
             mirror.refillGate.setReleaseListener(onRefillReleased);
-mirror.server.setSourceInspector((target, response, listPositions) -> new ForeignRecordInspector(eventLoop, logs, problems, catalog.get(), target).inspectGroups(response, listPositions));
+            mirror.server.setSourceInspector((target, response, listPositions) -> new ForeignRecordInspector(
+                            eventLoop, logs, problems, catalog.get(), target)
+                    .inspectGroups(response, listPositions));
             mirror.start();
             service.mirror = mirror;
             service.assignmentSubscription = membership

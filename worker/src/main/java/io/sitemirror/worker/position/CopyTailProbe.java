@@ -1,28 +1,28 @@
 package io.sitemirror.worker.position;
 
-import java.util.ArrayList;
-import io.sitemirror.worker.runtime.Cancellable;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import io.sitemirror.worker.runtime.FaultBoundary;
+import io.sitemirror.client.OriginHeader;
 import io.sitemirror.worker.kafka.fetch.GuardedLogReader;
-import java.util.HashSet;
-import org.apache.kafka.common.IsolationLevel;
-import org.apache.kafka.common.KafkaException;
-import java.util.List;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.kafka.fetch.LogChunk;
 import io.sitemirror.worker.kafka.fetch.LogListener;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
-import java.util.Map;
-import io.sitemirror.client.OriginHeader;
 import io.sitemirror.worker.kafka.fetch.RecordIterator;
+import io.sitemirror.worker.runtime.Cancellable;
+import io.sitemirror.worker.runtime.FaultBoundary;
 import io.sitemirror.worker.runtime.Scheduler;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import org.apache.kafka.common.TopicIdPartition;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.ObjLongConsumer;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicIdPartition;
 
 /** Reads the last entries of copies, for records without an origin header that no append has followed yet. */
 final class CopyTailProbe {
@@ -38,21 +38,33 @@ final class CopyTailProbe {
     private final LogReader logs;
     private final ObjLongConsumer<TopicIdPartition> onForeignRecord;
 
-    private CopyTailProbe(Scheduler scheduler, LogReader logs, Set<TopicIdPartition> partitions, ObjLongConsumer<TopicIdPartition> onForeignRecord) {
+    private CopyTailProbe(
+            Scheduler scheduler,
+            LogReader logs,
+            Set<TopicIdPartition> partitions,
+            ObjLongConsumer<TopicIdPartition> onForeignRecord) {
         this.logs = new GuardedLogReader(logs, new FaultBoundary(scheduler, fault -> completeResult()));
         this.onForeignRecord = onForeignRecord;
         unprobed = new HashSet<>(partitions);
     }
 
     /** Passes each partition's last foreign offset from its start offset on, and returns the partitions that did not answer in time. */
-    static CompletableFuture<Set<TopicIdPartition>> findForeignRecords(Scheduler scheduler, LogReader logs, Map<TopicIdPartition, Long> startOffsets, ObjLongConsumer<TopicIdPartition> onForeignRecord) {
+    static CompletableFuture<Set<TopicIdPartition>> findForeignRecords(
+            Scheduler scheduler,
+            LogReader logs,
+            Map<TopicIdPartition, Long> startOffsets,
+            ObjLongConsumer<TopicIdPartition> onForeignRecord) {
         if (startOffsets.isEmpty()) {
             return CompletableFuture.completedFuture(Set.of());
         }
         CopyTailProbe probe = new CopyTailProbe(scheduler, logs, startOffsets.keySet(), onForeignRecord);
         probe.operations.add(scheduler.schedule(TIMEOUT, probe::completeResult));
         startOffsets.forEach((partition, startOffset) -> probe.operations.add(logs.listOffsetByTopicId(
-                partition, LogReader.LATEST_TIMESTAMP, IsolationLevel.READ_UNCOMMITTED, endOffset -> probe.readTail(partition, startOffset, endOffset), retriedError -> {})));
+                partition,
+                LogReader.LATEST_TIMESTAMP,
+                IsolationLevel.READ_UNCOMMITTED,
+                endOffset -> probe.readTail(partition, startOffset, endOffset),
+                retriedError -> {})));
         return probe.result;
     }
 
@@ -60,7 +72,8 @@ final class CopyTailProbe {
         if (startOffset >= endOffset) {
             finishPartition(partition);
         } else {
-            operations.add(new TailReader(partition, Math.max(startOffset, endOffset - TAIL_OFFSET_COUNT), endOffset).cursor);
+            operations.add(
+                    new TailReader(partition, Math.max(startOffset, endOffset - TAIL_OFFSET_COUNT), endOffset).cursor);
         }
     }
 
@@ -85,7 +98,8 @@ final class CopyTailProbe {
         TailReader(TopicIdPartition partition, long startOffset, long endOffset) {
             this.partition = partition;
             this.endOffset = endOffset;
-            cursor = logs.openCursor(partition, LogPosition.ofOffset(startOffset), IsolationLevel.READ_UNCOMMITTED, this);
+            cursor = logs.openCursor(
+                    partition, LogPosition.ofOffset(startOffset), IsolationLevel.READ_UNCOMMITTED, this);
         }
 
         @Override

@@ -1,28 +1,29 @@
 package io.sitemirror.worker.position;
 
-import io.sitemirror.worker.topic.AdoptedPrefix;
-import java.util.Collections;
-import java.util.stream.Collectors;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
-import io.sitemirror.worker.proto.GroupSummary;
-import java.util.HashMap;
-import io.sitemirror.worker.status.Incident;
-import java.util.List;
+import io.sitemirror.client.OriginPartition;
 import io.sitemirror.worker.kafka.fetch.LogReader;
+import io.sitemirror.worker.proto.GroupSummary;
+import io.sitemirror.worker.proto.PositionsResponse;
+import io.sitemirror.worker.runtime.Scheduler;
+import io.sitemirror.worker.status.Incident;
+import io.sitemirror.worker.status.ProblemRegistry;
+import io.sitemirror.worker.topic.AdoptedPrefix;
+import io.sitemirror.worker.topic.RemoteTopic;
+import io.sitemirror.worker.topic.TopicCatalog;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import io.sitemirror.client.OriginPartition;
-import io.sitemirror.worker.proto.PositionsResponse;
-import java.util.function.Predicate;
-import io.sitemirror.worker.status.ProblemRegistry;
-import io.sitemirror.worker.topic.RemoteTopic;
-import io.sitemirror.worker.runtime.Scheduler;
 import java.util.Set;
-import org.apache.commons.lang3.StringUtils;
-import io.sitemirror.worker.topic.TopicCatalog;
-import org.apache.kafka.common.TopicIdPartition;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.apache.commons.lang3.StringUtils;
+import org.apache.kafka.common.TopicIdPartition;
+
 /** Adds to a source's summaries the copies in which a move would leave another application's records unread. */
 final class ForeignRecordInspector {
     /** Up to this many groups per worker, a query also reads the ends of their copies. A sink looks at an idle one only every 10 s. */
@@ -34,7 +35,8 @@ final class ForeignRecordInspector {
     private final TopicCatalog catalog;
     private final String target;
 
-    ForeignRecordInspector(Scheduler scheduler, LogReader logs, ProblemRegistry problems, TopicCatalog catalog, String target) {
+    ForeignRecordInspector(
+            Scheduler scheduler, LogReader logs, ProblemRegistry problems, TopicCatalog catalog, String target) {
         this.scheduler = scheduler;
         this.logs = logs;
         this.problems = problems;
@@ -43,9 +45,11 @@ final class ForeignRecordInspector {
     }
 
     /** {@code listPositions} returns the positions of a group at this site. */
-    CompletableFuture<PositionsResponse> inspectGroups(PositionsResponse response, Function<String, List<GroupSummary.Position>> listPositions) {
+    CompletableFuture<PositionsResponse> inspectGroups(
+            PositionsResponse response, Function<String, List<GroupSummary.Position>> listPositions) {
         Predicate<GroupSummary> hasStoppedHere = group -> !group.getActive() && !group.getWithoutLocalClients();
-        boolean probing = response.getGroupsList().stream().filter(hasStoppedHere).count() <= MAX_PROBED_GROUP_COUNT;
+        boolean probing =
+                response.getGroupsList().stream().filter(hasStoppedHere).count() <= MAX_PROBED_GROUP_COUNT;
         Set<String> affectedTopics = findLastOffsets().keySet().stream()
                 .map(subject -> catalog.remoteTopics().get(StringUtils.substringBeforeLast(subject, "-")))
                 .filter(Objects::nonNull)
@@ -53,8 +57,15 @@ final class ForeignRecordInspector {
                 .collect(Collectors.toSet());
         Map<String, List<GroupSummary.Position>> positionsByGroup = new HashMap<>();
         for (GroupSummary group : response.getGroupsList()) {
-            if (!group.getWithoutLocalClients() && ((probing && !group.getActive()) || !Collections.disjoint(affectedTopics, group.getMirroredTopicsMap().keySet()))) {
-                positionsByGroup.put(group.getGroup(), listPositions.apply(group.getGroup()).stream().filter(position -> isRead(group, position)).toList());
+            if (!group.getWithoutLocalClients()
+                    && ((probing && !group.getActive())
+                            || !Collections.disjoint(
+                                    affectedTopics, group.getMirroredTopicsMap().keySet()))) {
+                positionsByGroup.put(
+                        group.getGroup(),
+                        listPositions.apply(group.getGroup()).stream()
+                                .filter(position -> isRead(group, position))
+                                .toList());
             }
         }
         if (positionsByGroup.isEmpty()) {
@@ -62,15 +73,20 @@ final class ForeignRecordInspector {
         }
         Map<TopicIdPartition, Long> startOffsets = new HashMap<>();
         if (probing) {
-            response.getGroupsList().stream().filter(hasStoppedHere)
+            response.getGroupsList().stream()
+                    .filter(hasStoppedHere)
                     .flatMap(group -> positionsByGroup.getOrDefault(group.getGroup(), List.of()).stream())
-                    .forEach(position -> startOffsets.merge(getPartition(position), getFirstUnreadOffset(position), Math::min));
+                    .forEach(position ->
+                            startOffsets.merge(getPartition(position), getFirstUnreadOffset(position), Math::min));
         }
         return CopyTailProbe.findForeignRecords(scheduler, logs, startOffsets, problems::reportForeignRecord)
                 .thenApply(unprobed -> addResults(response, positionsByGroup, unprobed));
     }
 
-    private PositionsResponse addResults(PositionsResponse response, Map<String, List<GroupSummary.Position>> positionsByGroup, Set<TopicIdPartition> unprobed) {
+    private PositionsResponse addResults(
+            PositionsResponse response,
+            Map<String, List<GroupSummary.Position>> positionsByGroup,
+            Set<TopicIdPartition> unprobed) {
         Map<String, Long> lastOffsets = findLastOffsets();
         boolean loaded = problems.getIncidents().isLoaded();
         PositionsResponse.Builder result = response.toBuilder();
@@ -78,7 +94,8 @@ final class ForeignRecordInspector {
             Set<String> topics = new TreeSet<>();
             for (GroupSummary.Position position : positionsByGroup.getOrDefault(group.getGroup(), List.of())) {
                 TopicIdPartition partition = getPartition(position);
-                if (lastOffsets.getOrDefault(partition.topicPartition().toString(), -1L) >= getFirstUnreadOffset(position)) {
+                if (lastOffsets.getOrDefault(partition.topicPartition().toString(), -1L)
+                        >= getFirstUnreadOffset(position)) {
                     topics.add(position.getTopic());
                 } else if (!loaded || unprobed.contains(partition)) {
                     group.setLookupPending(true);
@@ -112,10 +129,16 @@ final class ForeignRecordInspector {
     }
 
     private TopicIdPartition getPartition(GroupSummary.Position position) {
-        return new TopicIdPartition(Objects.requireNonNull(catalog.remoteTopics().get(position.getTopic())).topicId(), position.getPartition(), position.getTopic());
+        return new TopicIdPartition(
+                Objects.requireNonNull(catalog.remoteTopics().get(position.getTopic()))
+                        .topicId(),
+                position.getPartition(),
+                position.getTopic());
     }
 
     private String getTargetName(RemoteTopic copy) {
-        return new OriginPartition(copy.origin().site(), copy.origin().name(), 0).toLocalPartition(target).topic();
+        return new OriginPartition(copy.origin().site(), copy.origin().name(), 0)
+                .toLocalPartition(target)
+                .topic();
     }
 }

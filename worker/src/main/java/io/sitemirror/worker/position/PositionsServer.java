@@ -1,7 +1,5 @@
 package io.sitemirror.worker.position;
 
-import java.util.function.Function;
-import io.sitemirror.worker.proto.GroupSummary;
 import io.sitemirror.client.ClampedPosition;
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.worker.config.HostPort;
@@ -19,6 +17,7 @@ import io.sitemirror.worker.position.session.ShardContext;
 import io.sitemirror.worker.position.wire.MessageCompression;
 import io.sitemirror.worker.proto.AdoptedRecord;
 import io.sitemirror.worker.proto.CopyEnd;
+import io.sitemirror.worker.proto.GroupSummary;
 import io.sitemirror.worker.proto.PositionsRequest;
 import io.sitemirror.worker.proto.PositionsResponse;
 import io.sitemirror.worker.runtime.FaultHandler;
@@ -35,6 +34,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.PatternSyntaxException;
 import java.util.stream.Collectors;
@@ -46,7 +46,8 @@ final class PositionsServer implements Requests.Handler {
     /** Adds to the summaries for another site what the shards' engines do not know. */
     @FunctionalInterface
     interface SourceInspector {
-        CompletableFuture<PositionsResponse> inspectGroups(String target, PositionsResponse response, Function<String, List<GroupSummary.Position>> listPositions);
+        CompletableFuture<PositionsResponse> inspectGroups(
+                String target, PositionsResponse response, Function<String, List<GroupSummary.Position>> listPositions);
     }
 
     private static final Duration FORWARD_TIMEOUT = Duration.ofSeconds(4);
@@ -63,7 +64,8 @@ final class PositionsServer implements Requests.Handler {
     private final Transport transport;
     private final ObservableValue<MirrorConfig> config;
     private final ObservableValue<TopicCatalog> catalog;
-private SourceInspector sourceInspector = (target, response, listPositions) -> CompletableFuture.completedFuture(response);
+    private SourceInspector sourceInspector =
+            (target, response, listPositions) -> CompletableFuture.completedFuture(response);
 
     PositionsServer(
             String site,
@@ -81,10 +83,10 @@ private SourceInspector sourceInspector = (target, response, listPositions) -> C
     }
 
     void setSourceInspector(SourceInspector inspector) {
-sourceInspector = inspector;
-}
+        sourceInspector = inspector;
+    }
 
-@Override
+    @Override
     public CompletableFuture<byte[]> handle(String peerSite, byte[] requestBytes) throws IOException {
         PositionsRequest request = PositionsRequest.parseFrom(requestBytes);
         if (!peerSite.equals(site) && (!request.getForwarded() || request.getResolveGroupsCount() > 0)) {
@@ -108,9 +110,7 @@ sourceInspector = inspector;
                     : compareCopyEnds(peerSite, request.getCopyEndOrigin(), request.getCopyEndsList());
         }
         try {
-            return (request.getForwarded()
-                            ? inspectGroups(peerSite, request)
-                            : forwardRequest(request))
+            return (request.getForwarded() ? inspectGroups(peerSite, request) : forwardRequest(request))
                     .thenApply(PositionsServer::encodeResponse);
         } catch (PatternSyntaxException e) {
             return CompletableFuture.completedFuture(encodeError("Invalid group pattern: " + e.getDescription()));
@@ -188,7 +188,10 @@ sourceInspector = inspector;
     }
 
     private List<GroupSummary.Position> listPositions(String group) {
-        return describeGroups(site, PositionsRequest.newBuilder().setGroup(group).build()).getGroupsList().stream()
+        return describeGroups(
+                        site, PositionsRequest.newBuilder().setGroup(group).build())
+                .getGroupsList()
+                .stream()
                 .flatMap(summary -> summary.getPositionsList().stream())
                 .toList();
     }

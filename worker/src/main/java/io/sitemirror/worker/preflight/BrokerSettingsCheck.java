@@ -1,18 +1,17 @@
 package io.sitemirror.worker.preflight;
 
 import io.sitemirror.worker.kafka.group.GroupRecord;
-import io.sitemirror.worker.topic.admin.TopicAdmin;
+import io.sitemirror.worker.topic.admin.BrokerSettings;
+import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.LongPredicate;
-import org.apache.kafka.clients.admin.Admin;
+import org.apache.commons.lang3.ObjectUtils;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
-import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
-import org.apache.kafka.common.errors.ApiException;
+import org.jspecify.annotations.Nullable;
 
-/** Recommends the broker settings that shorten Kafka's own failover, during which positions are not updated. */
+/** Checks the broker settings on which fencing and the export of commits depend, and those that lengthen Kafka's own failover. */
 final class BrokerSettingsCheck {
     /** {@code topicKey} overrides {@code brokerKey} on {@code __consumer_offsets}, or is empty. */
     private record Recommendation(
@@ -27,44 +26,80 @@ final class BrokerSettingsCheck {
                     "With the default session timeout, a crashed broker delayed commits by 8 to 10 s; with 3 s, by 4 to 5 s.",
                     "Set broker.heartbeat.interval.ms=500 on brokers, then broker.session.timeout.ms=3000 on controllers. A broker that pauses for 3 s is then fenced."),
             new Recommendation(
-                    "offsets.topic.segment.bytes",
-                    TopicConfig.SEGMENT_BYTES_CONFIG,
-                    size -> size <= 4 << 20,
-                    "A new coordinator loaded a full segment of 100 MiB in 3.9 to 9.4 s, and a partition with 4 MiB segments in 0.2 to 0.6 s.",
-                    "Set segment.bytes=4194304 on __consumer_offsets, and offsets.topic.segment.bytes to the same."),
-            new Recommendation(
                     "log.index.size.max.bytes",
                     TopicConfig.SEGMENT_INDEX_BYTES_CONFIG,
                     size -> size >= 10 << 20,
                     "With 65536, followers of __consumer_offsets stopped on a full time index.",
                     "Restore the default of 10485760."));
 
+    private static final String OFFSETS_SEGMENT_KEY = "offsets.topic.segment.bytes";
+    private static final long DEFAULT_OFFSETS_SEGMENT_BYTES = 100 << 20;
+
+    /** About the time in which 50,000 commits per second fill the default segments of 50 partitions. */
+    private static final Duration MIN_COMPACTION_LAG = Duration.ofMinutes(15);
+
     private BrokerSettingsCheck() {}
 
-    static void run(Admin admin, int brokerId, SiteTopics topics, Findings findings) {
-        ConfigResource broker = new ConfigResource(ConfigResource.Type.BROKER, Integer.toString(brokerId));
-        Config brokerConfig;
-        try {
-            brokerConfig = Objects.requireNonNull(
-                    TopicAdmin.getResult(admin.describeConfigs(List.of(broker)).all())
-                            .get(broker));
-        } catch (ApiException e) {
-            findings.addWarning(
-                    "broker settings", "Cannot read them: " + e.getMessage(), "Grant DescribeConfigs on the cluster.");
+    static void run(BrokerSettings settings, SiteTopics topics, Findings findings) {
+        if (settings.configs().isEmpty()) {
+            findings.addFailure(
+                    "broker settings",
+                    "Cannot read them, so it is unknown whether their timeouts exclude duplicates.",
+                    "Grant DescribeConfigs on the cluster.");
             return;
         }
+        settings.findUnsafeTimeouts()
+                .ifPresent(cause -> findings.addResult(
+                        topics.config().replication().allowUnsafeTimeouts()
+                                ? Findings.Severity.WARNING
+                                : Findings.Severity.FAILURE,
+                        "broker timeouts",
+                        cause,
+                        BrokerSettings.TIMEOUTS_FIX));
+        Config brokerConfig = settings.configs().get(0);
         Config offsetsConfig = topics.configs().getOrDefault(GroupRecord.TOPIC, new Config(List.of()));
+        checkOffsetsCompaction(brokerConfig, offsetsConfig, findings);
         for (Recommendation recommendation : RECOMMENDATIONS) {
-            ConfigEntry topicEntry = offsetsConfig.get(recommendation.topicKey());
-            ConfigEntry entry = topicEntry == null ? brokerConfig.get(recommendation.brokerKey()) : topicEntry;
-            if (entry != null
-                    && entry.value() != null
-                    && !recommendation.accepted().test(Long.parseLong(entry.value()))) {
+            Long value = findValue(offsetsConfig, recommendation.topicKey(), brokerConfig, recommendation.brokerKey());
+            if (value != null && !recommendation.accepted().test(value)) {
                 findings.addWarning(
                         recommendation.brokerKey(),
-                        "It is " + entry.value() + ". " + recommendation.cause(),
+                        "It is " + value + ". " + recommendation.cause(),
                         recommendation.fix());
             }
         }
+    }
+
+    /** Only the active segment and the compaction lag keep a commit until a worker has read it. */
+    static void checkOffsetsCompaction(Config brokerConfig, Config offsetsConfig, Findings findings) {
+        Long lagMs = findValue(
+                offsetsConfig,
+                TopicConfig.MIN_COMPACTION_LAG_MS_CONFIG,
+                brokerConfig,
+                "log.cleaner.min.compaction.lag.ms");
+        Long segmentBytes =
+                findValue(offsetsConfig, TopicConfig.SEGMENT_BYTES_CONFIG, brokerConfig, OFFSETS_SEGMENT_KEY);
+        if (lagMs != null && lagMs >= MIN_COMPACTION_LAG.toMillis()) {
+            findings.addSuccess(GroupRecord.TOPIC, "Keeps every commit for " + lagMs + " ms.");
+            return;
+        }
+        boolean readable = !offsetsConfig.entries().isEmpty();
+        boolean smallSegments = segmentBytes != null && segmentBytes < DEFAULT_OFFSETS_SEGMENT_BYTES;
+        findings.addResult(
+                smallSegments ? Findings.Severity.FAILURE : Findings.Severity.WARNING,
+                GroupRecord.TOPIC,
+                "Compaction can remove a commit or rewind that no worker has read, as soon as a segment of "
+                        + segmentBytes + " bytes is full.",
+                "Set its min.compaction.lag.ms above the longest time without workers, and to at least "
+                        + MIN_COMPACTION_LAG.toMillis() + "."
+                        + (readable ? "" : " This check sees the setting only with DescribeConfigs on that topic."));
+    }
+
+    private static @Nullable Long findValue(
+            Config topicConfig, String topicKey, Config brokerConfig, String brokerKey) {
+        ConfigEntry entry = ObjectUtils.firstNonNull(topicConfig.get(topicKey), brokerConfig.get(brokerKey));
+        return entry == null || entry.value() == null
+                ? null
+                : Long.valueOf(entry.value().strip());
     }
 }

@@ -3,8 +3,16 @@ package io.sitemirror.worker.preflight;
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.kafka.KafkaClients;
 import io.sitemirror.worker.kafka.ListenerProbe;
+import io.sitemirror.worker.kafka.fetch.BrokerRangeReader;
+import io.sitemirror.worker.kafka.fetch.RangeReader;
 import io.sitemirror.worker.status.SiteStatus;
+import io.sitemirror.worker.topic.CopyConfigs;
+import io.sitemirror.worker.topic.RemoteTopic;
+import io.sitemirror.worker.topic.TopicCatalog;
+import io.sitemirror.worker.topic.admin.BrokerSettings;
+import io.sitemirror.worker.topic.admin.TopicAdmin;
 import io.sitemirror.worker.topic.catalog.CatalogLog;
+import io.sitemirror.worker.topic.catalog.CatalogReader;
 import io.sitemirror.worker.topic.catalog.ClusterIdentity;
 import java.time.Duration;
 import java.util.List;
@@ -14,17 +22,25 @@ import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.clients.admin.DescribeClusterResult;
+import org.apache.kafka.clients.admin.GroupListing;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
+import org.jspecify.annotations.Nullable;
 
 /** Runs every check of a site's Kafka cluster. */
 public final class ClusterCheck {
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
 
+    /** What the origin header adds to a record at most. */
+    private static final int MAX_HEADER_BYTES = 49;
+
     private ClusterCheck() {}
 
-    /** {@code measuredLinks} are the rates after compression, if workers are running and current. */
-    public static void run(MirrorConfig config, String site, List<SiteStatus.Link> measuredLinks, Findings findings)
+    /** {@code status} is null unless workers are running. */
+    public static void run(MirrorConfig config, String site, @Nullable SiteStatus status, Findings findings)
             throws InterruptedException {
         String bootstrapServers = config.getSite(site).kafkaProperties().get("bootstrap.servers");
         if (new ListenerProbe(config.getSite(site).kafkaProperties()).probeListeners()
@@ -52,14 +68,58 @@ public final class ClusterCheck {
             findings.addSuccess("brokers", "Cluster " + clusterId + " has " + brokerIds.size() + " live broker(s).");
             new PermissionCheck(admin, topics).run(findings);
             new CreationCheck(admin, topics, findings).run();
-            BrokerSettingsCheck.run(admin, brokerIds.get(0), topics, findings);
-            new DurabilityCheck(topics, findings).run();
-            new LoadCheck(topics, findings).run(admin, brokerIds, measuredLinks);
+            BrokerSettings settings = BrokerSettings.readSettings(admin);
+            new AccessCheck(admin, topics, findings).run(settings, () -> findPrincipal(admin, clients));
+            BrokerSettingsCheck.run(settings, topics, findings);
+            new DurabilityCheck(topics, brokerIds.size(), findings).run();
+            boolean current = status != null
+                    && status.flows().stream()
+                            .allMatch(flow -> Double.valueOf(0).equals(flow.estimatedRecoveryS()));
+            SelectionCheck selection = new SelectionCheck(topics, findings);
+            selection.checkPatterns(
+                    admin.listGroups().valid().get().stream()
+                            .map(GroupListing::groupId)
+                            .toList(),
+                    current);
+            try (RangeReader reader = new BrokerRangeReader(clients, IsolationLevel.READ_UNCOMMITTED)) {
+                selection.checkPrivateTopics(reader);
+                SchemaCheck.run(topics, reader, findings);
+                if (topics.isReadable(CatalogLog.TOPIC)) {
+                    checkHeadroom(CatalogReader.readCatalog(reader, site, config), findings);
+                }
+            }
+            new LoadCheck(topics, findings)
+                    .run(admin, brokerIds, status != null && current ? status.links() : List.of());
         } catch (ExecutionException | KafkaException e) {
             findings.addFailure(
                     "brokers",
                     "A request to " + bootstrapServers + " failed: " + ExceptionUtils.getRootCauseMessage(e),
                     "Check that the brokers run, and the site's bootstrap.servers, security.protocol and credentials.");
+        }
+    }
+
+    static void checkHeadroom(TopicCatalog catalog, Findings findings) {
+        List<String> names = catalog.remoteTopics().values().stream()
+                .filter(copy -> copy.exported()
+                        && copy.maxMessageBytes() < Integer.MAX_VALUE
+                        && copy.maxMessageBytes() - MAX_HEADER_BYTES
+                                < CopyConfigs.getMaxMessageBytes(copy.origin().configs()))
+                .map(RemoteTopic::name)
+                .toList();
+        if (!names.isEmpty()) {
+            findings.addFailure(
+                    TopicConfig.MAX_MESSAGE_BYTES_CONFIG,
+                    "These copies have no room for the origin header, so their origins' largest records would block them: "
+                            + Findings.summarizeNames(names) + ".",
+                    "Raise the limit of this cluster's topic policy, or lower max.message.bytes of the origins.");
+        }
+    }
+
+    private static Optional<String> findPrincipal(Admin admin, KafkaClients clients) {
+        try {
+            return new TopicAdmin(admin, clients).findPrincipal();
+        } catch (UnsupportedVersionException e) {
+            return Optional.empty();
         }
     }
 }

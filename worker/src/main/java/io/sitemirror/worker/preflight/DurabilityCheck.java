@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.config.TopicConfig;
 
@@ -16,32 +17,23 @@ final class DurabilityCheck {
     private static final String TRANSACTION_LOG = "__transaction_state";
 
     private final SiteTopics topics;
+    private final int brokerCount;
     private final Findings findings;
 
-    DurabilityCheck(SiteTopics topics, Findings findings) {
+    DurabilityCheck(SiteTopics topics, int brokerCount, Findings findings) {
+        this.brokerCount = brokerCount;
         this.topics = topics;
         this.findings = findings;
     }
 
     void run() {
+        checkQuorums();
         checkTopics(
                 "replication factor",
-                topic -> topic.partitions().stream()
-                        .anyMatch(partition -> partition.replicas().size() < 3),
+                topic -> getReplicaCount(topic) < 3,
                 "With fewer than 3 replicas, one broker failure loses saved records or stops writes",
                 "Reassign the partitions to 3 replicas.");
-        checkTopics(
-                TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG,
-                hasNumber(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG, count -> count < 2),
-                "A write is acknowledged when only one broker has it",
-                "Set min.insync.replicas=2, and acks=all in producers.");
-        checkTopics(
-                "unclean election",
-                topic -> topics.findConfig(topic, TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG)
-                        .map(Boolean::parseBoolean)
-                        .orElse(false),
-                "A replica that lacks saved records can become leader",
-                "Set unclean.leader.election.enable=false.");
+
         checkTopics(
                 TopicConfig.FLUSH_MESSAGES_INTERVAL_CONFIG,
                 hasNumber(TopicConfig.FLUSH_MESSAGES_INTERVAL_CONFIG, count -> count > 1),
@@ -67,6 +59,39 @@ final class DurabilityCheck {
         checkTransactionLog();
     }
 
+    /** Under these settings, the failure of one broker loses saved records although the cluster has others. */
+    private void checkQuorums() {
+        List<TopicDescription> checked = Stream.concat(
+                        topics.getOriginTopics().stream(), topics.getWrittenTopics().stream())
+                .toList();
+        checkTopics(
+                Findings.Severity.FAILURE,
+                checked,
+                TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG,
+                topic -> (brokerCount > 1 && getReplicaCount(topic) == 1)
+                        || (getReplicaCount(topic) > 1
+                                && hasNumber(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG, count -> count < 2)
+                                        .test(topic)),
+                "A write is acknowledged when only one of several brokers has it",
+                "Use 3 replicas with min.insync.replicas=2, and acks=all in producers.");
+        checkTopics(
+                Findings.Severity.FAILURE,
+                checked,
+                "unclean election",
+                topic -> topics.findConfig(topic, TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG)
+                        .map(Boolean::parseBoolean)
+                        .orElse(false),
+                "A replica that lacks saved records can become leader",
+                "Set unclean.leader.election.enable=false.");
+    }
+
+    private static int getReplicaCount(TopicDescription topic) {
+        return topic.partitions().stream()
+                .mapToInt(partition -> partition.replicas().size())
+                .min()
+                .orElse(0);
+    }
+
     private void checkTransactionLog() {
         boolean flushed = topics.topics().stream()
                 .filter(topic -> topic.name().equals(TRANSACTION_LOG))
@@ -89,13 +114,30 @@ final class DurabilityCheck {
     }
 
     private void checkTopics(String check, Predicate<TopicDescription> unsafe, String cause, String fix) {
-        List<TopicDescription> originTopics = topics.getOriginTopics();
+        checkTopics(Findings.Severity.WARNING, topics.getOriginTopics(), check, unsafe, cause, fix);
+    }
+
+    private void checkTopics(
+            Findings.Severity severity,
+            List<TopicDescription> checked,
+            String check,
+            Predicate<TopicDescription> unsafe,
+            String cause,
+            String fix) {
         List<String> unsafeNames =
-                originTopics.stream().filter(unsafe).map(TopicDescription::name).toList();
+                checked.stream().filter(unsafe).map(TopicDescription::name).toList();
+        long readCount = checked.stream()
+                .filter(topic -> topics.configs().containsKey(topic.name()))
+                .count();
         if (unsafeNames.isEmpty()) {
-            findings.addSuccess(check, "Safe on all " + originTopics.size() + " origin topics.");
+            findings.addSuccess(
+                    check,
+                    "No unsafe value on " + readCount + " topics."
+                            + (readCount < checked.size()
+                                    ? " The configs of " + (checked.size() - readCount) + " are unreadable."
+                                    : ""));
         } else {
-            findings.addWarning(check, cause + ": " + Findings.summarizeNames(unsafeNames) + ".", fix);
+            findings.addResult(severity, check, cause + ": " + Findings.summarizeNames(unsafeNames) + ".", fix);
         }
     }
 }

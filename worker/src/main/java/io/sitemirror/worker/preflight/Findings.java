@@ -41,6 +41,10 @@ public final class Findings {
         findings.add(new Finding(check, Severity.FAILURE, cause, fix));
     }
 
+    public void addResult(Severity severity, String check, String cause, String fix) {
+        findings.add(new Finding(check, severity, cause, fix));
+    }
+
     public boolean isPassed() {
         return findings.stream().noneMatch(finding -> finding.severity() == Severity.FAILURE);
     }

@@ -32,6 +32,8 @@ final class PermissionCheck {
     private static final String OFFSETS_TOPIC = GroupRecord.TOPIC;
     private static final String PROBE_NAME = "permission-check";
     private static final int FENCE_TIMEOUT_MS = 10_000;
+    private static final int MAX_DESCRIBE_ATTEMPT_COUNT = 10;
+    private static final long DESCRIBE_BACKOFF_MS = 200;
 
     private final Map<String, List<String>> resourcesByMissingPermission = new TreeMap<>();
     private final Admin admin;
@@ -50,6 +52,7 @@ final class PermissionCheck {
         for (String origin : topics.config().getOtherSites(topics.site())) {
             String prefix = OriginPartition.getRemoteTopicName(origin, "");
             requireOwnership(prefix);
+            requireOperations(findTopics(prefix), AclOperation.DELETE);
             if (topics.config().migration().adoptTopics() && !findTopics(prefix).isEmpty()) {
                 requireMirrorMakerProgress(origin);
             }
@@ -70,7 +73,12 @@ final class PermissionCheck {
         if (topics.config().replication().syncAcls()) {
             requireClusterAlter();
         }
-        if (resourcesByMissingPermission.isEmpty()) {
+        if (resourcesByMissingPermission.isEmpty() && findTopics(OFFSETS_TOPIC).isEmpty() && isOffsetsTopicAbsent()) {
+            findings.addFailure(
+                    OFFSETS_TOPIC,
+                    "The cluster serves groups but hides this topic, as some managed services do. Workers copy nothing without it.",
+                    "Use a cluster whose " + OFFSETS_TOPIC + " the workers may read.");
+        } else if (resourcesByMissingPermission.isEmpty()) {
             findings.addSuccess(
                     "permissions",
                     "No ACL is missing on the " + topics.topics().size()
@@ -80,6 +88,19 @@ final class PermissionCheck {
                 "permissions",
                 "The Kafka principal lacks " + permission + " " + Findings.summarizeNames(resources),
                 "Grant it; docs/security.md lists the required ACLs."));
+    }
+
+    /** The group probes have made a new cluster create it, which another broker learns within moments. */
+    private boolean isOffsetsTopicAbsent() throws ExecutionException, InterruptedException {
+        for (int attempt = 0; attempt < MAX_DESCRIBE_ATTEMPT_COUNT; attempt++) {
+            if (SiteTopics.findError(
+                            admin.describeTopics(List.of(OFFSETS_TOPIC)).allTopicNames())
+                    .isEmpty()) {
+                return false;
+            }
+            Thread.sleep(DESCRIBE_BACKOFF_MS);
+        }
+        return true;
     }
 
     private List<TopicDescription> findTopics(String prefix) {

@@ -2,6 +2,9 @@ package io.sitemirror.worker.preflight;
 
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.worker.config.MirrorConfig;
+import io.sitemirror.worker.kafka.group.GroupRecord;
+import io.sitemirror.worker.kafka.metadata.TopicLister.ListedTopic;
+import io.sitemirror.worker.topic.PrivateTopics;
 import io.sitemirror.worker.topic.TopicNames;
 import java.util.HashMap;
 import java.util.List;
@@ -74,17 +77,49 @@ public record SiteTopics(MirrorConfig config, String site, List<TopicDescription
     }
 
     List<TopicDescription> getOriginTopics() {
+        Set<String> privateNames = findPrivateNames();
         return topics.stream()
-                .filter(topic ->
-                        TopicNames.findExclusion(config, site, topic.name()).isEmpty())
+                .filter(topic -> !privateNames.contains(topic.name())
+                        && TopicNames.findExclusion(config, site, topic.name()).isEmpty())
                 .toList();
     }
 
-    boolean isReadable(String name) {
+    /** Returns the topics that the workers write, and the one to which they commit. */
+    List<TopicDescription> getWrittenTopics() {
         return topics.stream()
-                .anyMatch(topic -> topic.name().equals(name)
-                        && (topic.authorizedOperations() == null
-                                || topic.authorizedOperations().contains(AclOperation.READ)));
+                .filter(topic -> !getOriginName(topic).equals(topic.name())
+                        || topic.name().startsWith(TopicNames.INTERNAL_PREFIX)
+                        || topic.name().equals(GroupRecord.TOPIC))
+                .toList();
+    }
+
+    /** Returns the name of {@code topic} without the prefix of a copy. */
+    String getOriginName(TopicDescription topic) {
+        return config.getOtherSites(site).stream()
+                .filter(origin -> hasOrigin(topic, origin))
+                .findFirst()
+                .map(origin -> topic.name().substring(origin.length() + 1))
+                .orElse(topic.name());
+    }
+
+    List<ListedTopic> toListing() {
+        return topics.stream()
+                .map(topic -> new ListedTopic(
+                        topic.name(), topic.topicId(), topic.partitions().size(), topic.isInternal()))
+                .toList();
+    }
+
+    Set<String> findPrivateNames() {
+        return PrivateTopics.findPrivateTopics(config.topics(), toListing()).keySet();
+    }
+
+    boolean isReadable(String name) {
+        return topics.stream().anyMatch(topic -> topic.name().equals(name) && isReadable(topic));
+    }
+
+    static boolean isReadable(TopicDescription topic) {
+        return topic.authorizedOperations() == null
+                || topic.authorizedOperations().contains(AclOperation.READ);
     }
 
     Optional<String> findConfig(TopicDescription topic, String key) {

@@ -1,27 +1,28 @@
 package io.sitemirror.worker.progress;
 
+import io.sitemirror.worker.kafka.fetch.LogBatch;
+import io.sitemirror.worker.kafka.fetch.LogChunk;
+import io.sitemirror.worker.kafka.fetch.LogListener;
+import io.sitemirror.worker.kafka.fetch.LogPosition;
+import io.sitemirror.worker.kafka.log.LogClients;
 import io.sitemirror.worker.kafka.produce.AppendListener;
+import io.sitemirror.worker.kafka.produce.PartitionAppender;
 import io.sitemirror.worker.runtime.Cancellable;
-import java.time.Duration;
 import io.sitemirror.worker.runtime.FaultHandler;
 import io.sitemirror.worker.status.Incident;
 import io.sitemirror.worker.status.IncidentLedger;
+import io.sitemirror.worker.status.ProblemRegistry;
 import io.sitemirror.worker.topic.admin.InternalTopics;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
-import java.util.List;
-import io.sitemirror.worker.kafka.fetch.LogBatch;
-import io.sitemirror.worker.kafka.fetch.LogChunk;
-import io.sitemirror.worker.kafka.log.LogClients;
-import io.sitemirror.worker.kafka.fetch.LogListener;
-import io.sitemirror.worker.kafka.fetch.LogPosition;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.sitemirror.worker.kafka.produce.PartitionAppender;
-import io.sitemirror.worker.status.ProblemRegistry;
-import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.TopicIdPartition;
+import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.UnknownTopicIdException;
+import org.jspecify.annotations.Nullable;
+
 /** Follows the incident topic into a worker's {@link IncidentLedger}, and stores the incidents that the worker finds. */
 public final class IncidentLog implements LogListener, AppendListener {
     private static final String PROBLEM_KIND = "incidents_unwritable";
@@ -33,7 +34,11 @@ public final class IncidentLog implements LogListener, AppendListener {
     /** An incident has less than 2 KB, and the topic accepts 1 MiB. */
     private static final int MAX_BATCH_COUNT = 500;
 
-    private static final Map<String, String> CONFIGS = Map.of(TopicConfig.SEGMENT_BYTES_CONFIG, Integer.toString(1 << 20), TopicConfig.FLUSH_MESSAGES_INTERVAL_CONFIG, "1");
+    private static final Map<String, String> CONFIGS = Map.of(
+            TopicConfig.SEGMENT_BYTES_CONFIG,
+            Integer.toString(1 << 20),
+            TopicConfig.FLUSH_MESSAGES_INTERVAL_CONFIG,
+            "1");
 
     private final LogClients clients;
     private final InternalTopics internalTopics;
@@ -109,14 +114,19 @@ public final class IncidentLog implements LogListener, AppendListener {
         cursor.cancel();
         appender = null;
         opening = true;
-        FaultHandler.guardStage(internalTopics.ensureTopic(IncidentRecords.PARTITION.topic(), 1, CONFIGS).thenAcceptAsync(
-                topic -> {
-                    TopicIdPartition partition = new TopicIdPartition(topic.topicId(), IncidentRecords.PARTITION);
-                    opening = false;
-                    appender = clients.producer().createAppender(partition);
-                    cursor = clients.reader().openCursor(partition, LogPosition.ofOffset(0), IsolationLevel.READ_UNCOMMITTED, this);
-                },
-                clients.eventLoop()));
+        FaultHandler.guardStage(internalTopics
+                .ensureTopic(IncidentRecords.PARTITION.topic(), 1, CONFIGS)
+                .thenAcceptAsync(
+                        topic -> {
+                            TopicIdPartition partition =
+                                    new TopicIdPartition(topic.topicId(), IncidentRecords.PARTITION);
+                            opening = false;
+                            appender = clients.producer().createAppender(partition);
+                            cursor = clients.reader()
+                                    .openCursor(
+                                            partition, LogPosition.ofOffset(0), IsolationLevel.READ_UNCOMMITTED, this);
+                        },
+                        clients.eventLoop()));
     }
 
     /** An incident is sent until it has been read back. A repeated record changes nothing. */

@@ -1,31 +1,33 @@
 package io.sitemirror.worker.progress;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.sitemirror.worker.kafka.KafkaClients;
+import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.fetch.BrokerRangeReader;
-import java.nio.ByteBuffer;
-import org.apache.kafka.common.header.Header;
-import java.io.IOException;
+import io.sitemirror.worker.kafka.fetch.LogRecord;
+import io.sitemirror.worker.kafka.fetch.RangeReader;
+import io.sitemirror.worker.kafka.produce.ProduceBatch;
 import io.sitemirror.worker.status.Incident;
 import io.sitemirror.worker.status.IncidentLedger;
-import org.apache.kafka.common.IsolationLevel;
 import io.sitemirror.worker.status.Json;
-import io.sitemirror.worker.kafka.KafkaClients;
-import org.apache.kafka.clients.producer.KafkaProducer;
+import io.sitemirror.worker.topic.TopicNames;
+import io.sitemirror.worker.topic.admin.TopicAdmin;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.List;
-import io.sitemirror.worker.kafka.fetch.LogRecord;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import java.util.Map;
 import org.apache.commons.lang3.ObjectUtils;
-import io.sitemirror.worker.kafka.produce.ProduceBatch;
+import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerConfig;
-import io.sitemirror.worker.kafka.ProducerIdentity;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import io.sitemirror.worker.kafka.fetch.RangeReader;
-import org.apache.kafka.common.serialization.StringSerializer;
-import io.sitemirror.worker.topic.admin.TopicAdmin;
-import io.sitemirror.worker.topic.TopicNames;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * The format of the incident topic. Only workers write incidents and only the command writes acknowledgements, under
  * separate keys, so neither can overwrite what the other has not seen.
@@ -57,7 +59,11 @@ public final class IncidentRecords {
         properties.put(ProducerConfig.ACKS_CONFIG, "all");
         try (KafkaProducer<String, byte[]> producer = clients.createProducer(properties, new StringSerializer())) {
             incidents.stream()
-                    .map(incident -> producer.send(new ProducerRecord<>(PARTITION.topic(), PARTITION.partition(), ACKNOWLEDGEMENT_PREFIX + incident.toKey(), incident.id().getBytes(UTF_8))))
+                    .map(incident -> producer.send(new ProducerRecord<>(
+                            PARTITION.topic(),
+                            PARTITION.partition(),
+                            ACKNOWLEDGEMENT_PREFIX + incident.toKey(),
+                            incident.id().getBytes(UTF_8))))
                     .toList()
                     .forEach(TopicAdmin::getResult);
         }
@@ -65,7 +71,11 @@ public final class IncidentRecords {
 
     static ProduceBatch encodeIncidents(List<Incident> incidents) {
         ProduceBatch.Builder batch = new ProduceBatch.Builder(ProducerIdentity.NONE, -1, "none", 0);
-        incidents.forEach(incident -> batch.addRecord(incident.timeMs(), UTF_8.encode(INCIDENT_PREFIX + incident.toKey()), ByteBuffer.wrap(Json.encode(incident)), new Header[0]));
+        incidents.forEach(incident -> batch.addRecord(
+                incident.timeMs(),
+                UTF_8.encode(INCIDENT_PREFIX + incident.toKey()),
+                ByteBuffer.wrap(Json.encode(incident)),
+                new Header[0]));
         return batch.build();
     }
 

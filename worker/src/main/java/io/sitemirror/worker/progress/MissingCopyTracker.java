@@ -141,7 +141,5 @@ public final class MissingCopyTracker {
                                     catchUp.joiningPartitionCount()),
                     flow.sitePartitionCount() + missingCount);
         }
-
-        
     }
 }

@@ -1,11 +1,11 @@
 package io.sitemirror.worker.progress;
 
-import io.sitemirror.worker.status.SiteStatus;
 import io.sitemirror.worker.coordination.Membership;
 import io.sitemirror.worker.coordination.SiteAssignment;
 import io.sitemirror.worker.coordination.WorkerInfo;
 import io.sitemirror.worker.progress.ProgressKey.Kind;
 import io.sitemirror.worker.status.CheckpointStatus;
+import io.sitemirror.worker.status.SiteStatus;
 import io.sitemirror.worker.status.StoredAges;
 import io.sitemirror.worker.status.WorkerSample;
 import java.util.ArrayList;
@@ -63,7 +63,9 @@ final class ProgressTracker {
                         .map(flow -> flow.withLag(update.continueAge(
                                 Kind.RECORDS, flow.origin(), flow.lagMs(), !flow.initialCopyPending())))
                         .toList(),
-                sample.checkpoints().stream().map(status -> update.continueAge(status, sample.isConnectedTo(status.source()))).toList(),
+                sample.checkpoints().stream()
+                        .map(status -> update.continueAge(status, sample.isConnectedTo(status.source())))
+                        .toList(),
                 sample.traffic(),
                 sample.unsent(),
                 update.findStoredAges());
@@ -99,14 +101,17 @@ final class ProgressTracker {
         /** The additions do not affect readiness, and are not stored, so that they do not accumulate. */
         CheckpointStatus continueAge(CheckpointStatus status, boolean connected) {
             long ageMs = continueAge(Kind.POSITIONS, status.source(), status.ageMs(), status.initialImportComplete());
-            CheckpointStatus continued = status.validationDelayMs() > 0 ? status.withValidationAge(ageMs) : status.withAge(ageMs);
+            CheckpointStatus continued =
+                    status.validationDelayMs() > 0 ? status.withValidationAge(ageMs) : status.withAge(ageMs);
             if (status.initialImportComplete()) {
                 return continued;
             }
             if (storedTimes.apply(new ProgressKey(Kind.POSITIONS, status.source(), 0)) == null) {
                 return continued.withValidationAge(SiteStatus.Flow.UNKNOWN_LAG_MS);
             }
-            return connected || ageMs <= status.ageMs() ? continued : continued.withValidationAge(ageMs + MAX_UNSTORED_CHECKPOINT_MS);
+            return connected || ageMs <= status.ageMs()
+                    ? continued
+                    : continued.withValidationAge(ageMs + MAX_UNSTORED_CHECKPOINT_MS);
         }
 
         long continueAge(Kind kind, String remoteSite, long measuredAgeMs, boolean caughtUp) {

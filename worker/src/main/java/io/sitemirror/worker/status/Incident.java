@@ -1,6 +1,7 @@
 package io.sitemirror.worker.status;
 
 import java.time.Instant;
+
 /**
  * The latest loss of one kind at one subject. It is a problem until an operator acknowledges its {@code id}.
  *
@@ -19,6 +20,10 @@ public record Incident(String id, String kind, String subject, String cause, Str
     }
 
     public Problem toProblem() {
-        return new Problem(kind, subject, cause + " Found at " + Instant.ofEpochSecond(timeMs / 1000) + ".", fix + " Then run `sitemirror acknowledge`.");
+        return new Problem(
+                kind,
+                subject,
+                cause + " Found at " + Instant.ofEpochSecond(timeMs / 1000) + ".",
+                fix + " Then run `sitemirror acknowledge`.");
     }
 }

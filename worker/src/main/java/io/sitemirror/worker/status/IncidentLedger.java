@@ -1,15 +1,16 @@
 package io.sitemirror.worker.status;
 
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
 /** The incidents of a site as its incident topic has them, and those that this worker has yet to store. Thread-safe. */
 public final class IncidentLedger {
     private final Map<String, Incident> stored = new HashMap<>();
@@ -23,7 +24,7 @@ public final class IncidentLedger {
     private final Map<String, Set<String>> unlistedKeys = new ConcurrentHashMap<>();
 
     private boolean storeAttached;
-private boolean loaded = true;
+    private boolean loaded = true;
 
     /** Makes {@link #isAwaitingStorage} apply. Without a store, incidents exist only in memory. */
     public synchronized void attachStore() {
@@ -49,7 +50,9 @@ private boolean loaded = true;
         }
         boolean first = !openProblems.containsKey(key);
         if (first && storeAttached) {
-            unlistedKeys.computeIfAbsent(incident.subject(), unused -> new HashSet<>()).add(key);
+            unlistedKeys
+                    .computeIfAbsent(incident.subject(), unused -> new HashSet<>())
+                    .add(key);
         }
         unstored.put(key, incident);
         updateProblem(key);
@@ -62,7 +65,8 @@ private boolean loaded = true;
         stored.put(key, incident);
         unstored.computeIfPresent(key, (unused, pending) -> pending.id().equals(incident.id()) ? null : pending);
         if (isOpen(incident) || !unstored.containsKey(key)) {
-            unlistedKeys.computeIfPresent(incident.subject(), (unused, keys) -> keys.remove(key) && keys.isEmpty() ? null : keys);
+            unlistedKeys.computeIfPresent(
+                    incident.subject(), (unused, keys) -> keys.remove(key) && keys.isEmpty() ? null : keys);
         }
         updateProblem(key);
     }
@@ -75,7 +79,9 @@ private boolean loaded = true;
 
     /** Stores the open incidents again, because the topic has lost records. */
     public synchronized void requeueOpenIncidents() {
-        stored.values().stream().filter(this::isOpen).forEach(incident -> unstored.putIfAbsent(incident.toKey(), incident));
+        stored.values().stream()
+                .filter(this::isOpen)
+                .forEach(incident -> unstored.putIfAbsent(incident.toKey(), incident));
     }
 
     public synchronized List<Incident> listUnstored(int maxCount) {
@@ -89,7 +95,9 @@ private boolean loaded = true;
 
     /** Returns the unacknowledged incidents, ordered by kind and subject. */
     public synchronized List<Incident> listOpenIncidents() {
-        return openProblems.keySet().stream().map(key -> Objects.requireNonNull(findLatest(key))).toList();
+        return openProblems.keySet().stream()
+                .map(key -> Objects.requireNonNull(findLatest(key)))
+                .toList();
     }
 
     synchronized List<Problem> listProblems() {

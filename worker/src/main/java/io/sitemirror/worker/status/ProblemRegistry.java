@@ -1,13 +1,13 @@
 package io.sitemirror.worker.status;
 
-import java.util.stream.Stream;
-import org.apache.kafka.common.TopicIdPartition;
-import java.util.UUID;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.apache.kafka.common.TopicIdPartition;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,7 +26,7 @@ public final class ProblemRegistry {
     private final Map<String, Map<String, Problem>> problemsByKind = new TreeMap<>();
 
     private final Map<String, Long> lostOffsetCounts = new TreeMap<>();
-private final IncidentLedger incidents = new IncidentLedger();
+    private final IncidentLedger incidents = new IncidentLedger();
 
     /** Keeps a topic or group name from adding lines to a log or escape sequences to a terminal. */
     public static String escapeControlCharacters(String text) {
@@ -40,7 +40,8 @@ private final IncidentLedger incidents = new IncidentLedger();
 
     /** Adds an {@link Incident}, which {@link #clear} does not remove. It is always logged, because a later one replaces it. */
     public void reportDataLoss(String kind, String subject, String cause, String fix) {
-        incidents.addIncident(new Incident(UUID.randomUUID().toString(), kind, subject, cause, fix, System.currentTimeMillis(), -1));
+        incidents.addIncident(
+                new Incident(UUID.randomUUID().toString(), kind, subject, cause, fix, System.currentTimeMillis(), -1));
         logProblem(new Problem(kind, subject, cause, fix));
     }
 
@@ -50,7 +51,8 @@ private final IncidentLedger incidents = new IncidentLedger();
                 copy.topicId() + "/" + offset,
                 Incident.FOREIGN_RECORDS,
                 copy.topicPartition().toString(),
-                "Another application wrote to the copy, last at offset " + offset + ". Copying continues, but those records reach no other site.",
+                "Another application wrote to the copy, last at offset " + offset
+                        + ". Copying continues, but those records reach no other site.",
                 "Make the application write to a topic of its own site, and give no application Write on copies.",
                 System.currentTimeMillis(),
                 offset);
@@ -82,7 +84,10 @@ private final IncidentLedger incidents = new IncidentLedger();
     }
 
     public synchronized List<Problem> getProblems() {
-        return Stream.concat(problemsByKind.values().stream().flatMap(problems -> problems.values().stream()), incidents.listProblems().stream()).toList();
+        return Stream.concat(
+                        problemsByKind.values().stream().flatMap(problems -> problems.values().stream()),
+                        incidents.listProblems().stream())
+                .toList();
     }
 
     public synchronized boolean hasProblem(String kind) {
@@ -90,18 +95,22 @@ private final IncidentLedger incidents = new IncidentLedger();
     }
 
     private static void logProblem(Problem problem) {
-        LOG.warn("{}", escapeControlCharacters("%s %s: %s Fix: %s".formatted(problem.kind(), problem.subject(), problem.cause(), problem.fix())));
+        LOG.warn(
+                "{}",
+                escapeControlCharacters("%s %s: %s Fix: %s"
+                        .formatted(problem.kind(), problem.subject(), problem.cause(), problem.fix())));
     }
 
     private synchronized void addProblem(Problem problem) {
         Map<String, Problem> problems = problemsByKind.computeIfAbsent(problem.kind(), key -> new LinkedHashMap<>());
         Problem previous = problems.put(problem.subject(), problem);
         if (problems.size() <= MAX_LOGGED_PROBLEMS_PER_KIND && !problem.equals(previous)) {
-logProblem(problem);
-} else if (problems.size() - 1 == MAX_LOGGED_PROBLEMS_PER_KIND && previous == null) {
+            logProblem(problem);
+        } else if (problems.size() - 1 == MAX_LOGGED_PROBLEMS_PER_KIND && previous == null) {
             LOG.warn(
                     "{}: more than {} subjects; further ones are only counted in status and metrics",
-                    problem.kind(), MAX_LOGGED_PROBLEMS_PER_KIND);
+                    problem.kind(),
+                    MAX_LOGGED_PROBLEMS_PER_KIND);
         }
         if (problems.size() > MAX_PROBLEMS_PER_KIND) {
             problems.remove(problems.keySet().iterator().next());

@@ -16,7 +16,13 @@ public final class Readiness {
     /** What a caller may choose not to wait for. */
     public enum Condition {
         STALLED,
-        REJECTED, WITHHELD, CONFLICT, WOULD_SKIP, PARTLY_MIRRORED, LONGER_COPY }
+        REJECTED,
+        WITHHELD,
+        CONFLICT,
+        WOULD_SKIP,
+        PARTLY_MIRRORED,
+        LONGER_COPY
+    }
 
     /** The time without progress after which a site counts as dark, and a partition as stalled. */
     private static final long STALL_TIMEOUT_MS = 30_000;
@@ -34,12 +40,29 @@ public final class Readiness {
         this.acceptedConditions = acceptedConditions;
         checkWorkers(status.workers());
         checkRejectedGroups(status);
-        checkProblems(status, WITHHELD_GROUP_PROBLEM, Condition.WITHHELD, "Open transactions withhold the positions of %d groups");
-        checkProblems(status, "position_conflict", Condition.CONFLICT, "Several sites advance the positions of %d groups");
-        checkProblems(status, "position_below_log_start", Condition.WOULD_SKIP, "This site has deleted unread records of %d groups");
-        checkProblems(status, "position_limit_exceeded", Condition.PARTLY_MIRRORED, "%d groups or shards exceed a limit on positions");
-        checkProblems(status, "longer_copy_at_peer", Condition.LONGER_COPY, "Peers hold records that this site lacks in %d cases");
-checkIncidents(status);
+        checkProblems(
+                status,
+                WITHHELD_GROUP_PROBLEM,
+                Condition.WITHHELD,
+                "Open transactions withhold the positions of %d groups");
+        checkProblems(
+                status, "position_conflict", Condition.CONFLICT, "Several sites advance the positions of %d groups");
+        checkProblems(
+                status,
+                "position_below_log_start",
+                Condition.WOULD_SKIP,
+                "This site has deleted unread records of %d groups");
+        checkProblems(
+                status,
+                "position_limit_exceeded",
+                Condition.PARTLY_MIRRORED,
+                "%d groups or shards exceed a limit on positions");
+        checkProblems(
+                status,
+                "longer_copy_at_peer",
+                Condition.LONGER_COPY,
+                "Peers hold records that this site lacks in %d cases");
+        checkIncidents(status);
         checkAmbiguousRewinds(status);
         List<String> excludedSites = new ArrayList<>(ignoredSites);
         boolean isolated = isIsolated(status);
@@ -148,7 +171,8 @@ checkIncidents(status);
     private void checkProblems(SiteStatus status, String problemKind, Condition condition, String reason) {
         int count = status.problemCounts().getOrDefault(problemKind, 0);
         if (count > 0) {
-            addCondition(condition, reason.replace("%d", Integer.toString(count)) + ", which `sitemirror status` names.");
+            addCondition(
+                    condition, reason.replace("%d", Integer.toString(count)) + ", which `sitemirror status` names.");
         }
     }
 

@@ -41,7 +41,9 @@ public final class SiteAggregator {
         Map<String, Integer> problemCounts = new TreeMap<>();
         Map<String, Integer> incidentCounts = new TreeMap<>();
         for (WorkerReport report : reports) {
-            report.problemCounts().forEach((kind, count) -> problemCounts.merge(kind, Math.max(0, count - report.incidentCounts().getOrDefault(kind, 0)), Integer::sum));
+            report.problemCounts()
+                    .forEach((kind, count) -> problemCounts.merge(
+                            kind, Math.max(0, count - report.incidentCounts().getOrDefault(kind, 0)), Integer::sum));
             report.incidentCounts().forEach((kind, count) -> incidentCounts.merge(kind, count, Math::max));
         }
         incidentCounts.forEach((kind, count) -> problemCounts.merge(kind, count, Integer::sum));
@@ -55,7 +57,9 @@ public final class SiteAggregator {
                 problemCounts,
                 reports.stream()
                         .flatMap(report -> report.problems().stream())
-                        .distinct().toList(), incidentCounts);
+                        .distinct()
+                        .toList(),
+                incidentCounts);
     }
 
     /** A worker with an earlier assignment, as after a pause, reports shards that others own now. */

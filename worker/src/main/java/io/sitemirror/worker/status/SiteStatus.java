@@ -19,7 +19,8 @@ public record SiteStatus(
         List<Peer> peers,
         List<Link> links,
         Map<String, Integer> problemCounts,
-        List<Problem> problems, @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Integer> incidentCounts) {
+        List<Problem> problems,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Integer> incidentCounts) {
     /** The checkpoint age that P5 promises while a link is up. */
     public static final long MAX_CHECKPOINT_AGE_MS = 10_000;
 

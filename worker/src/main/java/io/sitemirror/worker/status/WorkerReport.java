@@ -20,7 +20,12 @@ public record WorkerReport(
         List<Problem> problems,
         Map<String, Long> lostOffsetCounts,
         @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Integer> incidentCounts) {
-    public WorkerReport(WorkerSample current, WorkerSample earlier, Map<String, Integer> problemCounts, List<Problem> problems, Map<String, Long> lostOffsetCounts) {
+    public WorkerReport(
+            WorkerSample current,
+            WorkerSample earlier,
+            Map<String, Integer> problemCounts,
+            List<Problem> problems,
+            Map<String, Long> lostOffsetCounts) {
         this(current, earlier, problemCounts, problems, lostOffsetCounts, Map.of());
     }
 

@@ -36,7 +36,9 @@ public final class WorkerReporter {
         List<Problem> listedProblems = new ArrayList<>();
         WorkerSample current = sampler.get();
         Map<String, Integer> incidentCounts = new TreeMap<>();
-        problems.getIncidents().listProblems().forEach(incident -> incidentCounts.merge(incident.kind(), 1, Integer::sum));
+        problems.getIncidents()
+                .listProblems()
+                .forEach(incident -> incidentCounts.merge(incident.kind(), 1, Integer::sum));
         for (Problem problem : listProblems(current)) {
             if (problemCounts.merge(problem.kind(), 1, Integer::sum) <= MAX_PROBLEMS_PER_KIND) {
                 listedProblems.add(problem);
@@ -47,7 +49,8 @@ public final class WorkerReporter {
                 recentSamples.isEmpty() ? current : recentSamples.getFirst(),
                 problemCounts,
                 listedProblems,
-                problems.getLostOffsetCounts(), incidentCounts);
+                problems.getLostOffsetCounts(),
+                incidentCounts);
     }
 
     public boolean hasProblem(String kind) {
@@ -66,7 +69,11 @@ public final class WorkerReporter {
                                         "Copies are more than " + MAX_LAG_MS / 1000 + " s behind this origin.",
                                         "If the backlog does not shrink, check the link, and compare its budget with the load: `sitemirror check --site`.")));
         if (!problems.getIncidents().isLoaded()) {
-            result.add(new Problem("incidents_unknown", "this site", "A worker has not read the stored incidents yet, so losses may be missing from this list.", "If this lasts, check the brokers and `sitemirror check --site`."));
+            result.add(new Problem(
+                    "incidents_unknown",
+                    "this site",
+                    "A worker has not read the stored incidents yet, so losses may be missing from this list.",
+                    "If this lasts, check the brokers and `sitemirror check --site`."));
         }
         sample.checkpoints().stream()
                 .filter(source -> source.hasKnownAge() && source.ageMs() > SiteStatus.MAX_CHECKPOINT_AGE_MS)

@@ -43,7 +43,7 @@ public record WorkerSample(
         return new WorkerSample(uptimeMs, flows, checkpoints, traffic, unsent, storedAges, marginsMs);
     }
 
-public boolean isConnectedTo(String site) {
+    public boolean isConnectedTo(String site) {
         return traffic.stream().anyMatch(entry -> entry.site().equals(site) && entry.connectionCount() > 0);
     }
 }

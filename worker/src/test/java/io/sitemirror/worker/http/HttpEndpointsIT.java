@@ -85,7 +85,7 @@ class HttpEndpointsIT {
                 groupId -> new Table(List.of("Group"), List.of(List.of(groupId))),
                 groups -> groupReadiness.checkGroups(groups));
         problems.countLostOffsets("offsets_deleted", 1);
-problems.reportDataLoss("offsets_deleted", "north.orders-0", "Deleted.", "Raise the retention.");
+        problems.reportDataLoss("offsets_deleted", "north.orders-0", "Deleted.", "Raise the retention.");
         problems.report("partition_blocked", "<img src=x>-0", "Too large.", "Raise the limit.");
     }
 

@@ -1,31 +1,33 @@
 package io.sitemirror.worker.position;
 
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sitemirror.client.OriginHeader;
+import io.sitemirror.worker.kafka.ProducerIdentity;
+import io.sitemirror.worker.kafka.fetch.LogRecord;
+import io.sitemirror.worker.kafka.produce.ProduceBatch;
 import io.sitemirror.worker.position.query.FailoverReport;
 import io.sitemirror.worker.position.query.FailoverRun;
 import io.sitemirror.worker.proto.GroupSummary;
-import org.apache.kafka.common.header.Header;
-import java.util.List;
-import io.sitemirror.worker.kafka.fetch.LogRecord;
-import io.sitemirror.worker.testing.ManualScheduler;
-import java.util.Map;
-import io.sitemirror.client.OriginHeader;
-import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.proto.PositionsResponse;
 import io.sitemirror.worker.status.ProblemRegistry;
-import io.sitemirror.worker.kafka.produce.ProduceBatch;
-import io.sitemirror.worker.kafka.ProducerIdentity;
-import java.util.Random;
-import io.sitemirror.worker.topic.RemoteTopic;
+import io.sitemirror.worker.testing.ManualScheduler;
 import io.sitemirror.worker.testing.SimulatedCluster;
 import io.sitemirror.worker.testing.SimulatedLog;
-import org.junit.jupiter.api.Test;
+import io.sitemirror.worker.topic.OriginTopic;
+import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.apache.kafka.common.header.Header;
+import org.junit.jupiter.api.Test;
+
 /** A group has stopped at East, in its copy of North's topic, and moves to North. */
 class ForeignRecordInspectorTest {
     private static final String COPY = "north.orders";
@@ -35,7 +37,8 @@ class ForeignRecordInspectorTest {
     private final Uuid topicId = cluster.createTopic(COPY, 1);
     private final SimulatedLog log = cluster.getLog(new TopicPartition(COPY, 0));
     private final ProblemRegistry problems = new ProblemRegistry();
-    private final GroupSummary.Builder group = GroupSummary.newBuilder().setSite("east").setGroup("billing").putMirroredTopics("orders", 1);
+    private final GroupSummary.Builder group =
+            GroupSummary.newBuilder().setSite("east").setGroup("billing").putMirroredTopics("orders", 1);
 
     @Test
     void findsRecordsAtTheEndOfACopyBeforeItsSinkDoes() {
@@ -59,9 +62,15 @@ class ForeignRecordInspectorTest {
                 .addAllSites(List.of("east", "north"))
                 .addAllCompleteSites(List.of("east", "north"))
                 .addGroups(inspectGroup(20).toBuilder().setUnchangedMs(60_000))
-                .addGroups(GroupSummary.newBuilder().setSite("north").setGroup("billing").putPositionCounts("EXACT", 1).putAgeMs("east", 0))
+                .addGroups(GroupSummary.newBuilder()
+                        .setSite("north")
+                        .setGroup("billing")
+                        .putPositionCounts("EXACT", 1)
+                        .putAgeMs("east", 0))
                 .build();
-        assertThat(new FailoverRun("billing", "north", null).applyResponse(response, 0, Long.MAX_VALUE).groups())
+        assertThat(new FailoverRun("billing", "north", null)
+                        .applyResponse(response, 0, Long.MAX_VALUE)
+                        .groups())
                 .singleElement()
                 .returns(FailoverReport.State.WOULD_SKIP, FailoverReport.Group::state)
                 .returns(null, FailoverReport.Group::skippedRecordCount);
@@ -70,7 +79,9 @@ class ForeignRecordInspectorTest {
         assertThat(inspectGroup(20).getUnreadForeignTopicsList()).isEmpty();
 
         group.setWithoutLocalClients(false);
-        problems.getIncidents().listOpenIncidents().forEach(incident -> problems.getIncidents().applyAcknowledgement(incident.toKey(), incident.id()));
+        problems.getIncidents()
+                .listOpenIncidents()
+                .forEach(incident -> problems.getIncidents().applyAcknowledgement(incident.toKey(), incident.id()));
         assertThat(inspectGroup(20).getUnreadForeignTopicsList()).isEmpty();
     }
 
@@ -84,16 +95,27 @@ class ForeignRecordInspectorTest {
 
     private void appendCopiedRecords(int count) {
         for (int offset = 0; offset < count; offset++) {
-            Header header = ProduceBatch.createHeader(OriginHeader.KEY, new OriginHeader(Uuid.ONE_UUID, 0, offset).encode());
+            Header header =
+                    ProduceBatch.createHeader(OriginHeader.KEY, new OriginHeader(Uuid.ONE_UUID, 0, offset).encode());
             log.appendRecords(List.of(new LogRecord(0, 1, null, null, new Header[] {header})));
         }
     }
 
     private GroupSummary inspectGroup(long committedOffset) {
-        RemoteTopic copy = new RemoteTopic(new OriginTopic("north", "orders", Uuid.ONE_UUID, 1, Map.of()), COPY, topicId, 1, 1 << 20, true);
-        CompletableFuture<PositionsResponse> result = new ForeignRecordInspector(scheduler, cluster.createLogReader(scheduler), problems, new TopicCatalog(true, Map.of(), Map.of(COPY, copy), Map.of()), "north")
-                .inspectGroups(PositionsResponse.newBuilder().addGroups(group).build(),
-                        name -> List.of(GroupSummary.Position.newBuilder().setTopic(COPY).setCommittedOffset(committedOffset).build()));
+        RemoteTopic copy = new RemoteTopic(
+                new OriginTopic("north", "orders", Uuid.ONE_UUID, 1, Map.of()), COPY, topicId, 1, 1 << 20, true);
+        CompletableFuture<PositionsResponse> result = new ForeignRecordInspector(
+                        scheduler,
+                        cluster.createLogReader(scheduler),
+                        problems,
+                        new TopicCatalog(true, Map.of(), Map.of(COPY, copy), Map.of()),
+                        "north")
+                .inspectGroups(
+                        PositionsResponse.newBuilder().addGroups(group).build(),
+                        name -> List.of(GroupSummary.Position.newBuilder()
+                                .setTopic(COPY)
+                                .setCommittedOffset(committedOffset)
+                                .build()));
         scheduler.advanceTime(Duration.ofSeconds(3));
         assertThat(result).isDone();
         return result.join().getGroups(0);

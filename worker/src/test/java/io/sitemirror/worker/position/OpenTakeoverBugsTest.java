@@ -101,7 +101,9 @@ class OpenTakeoverBugsTest {
         mesh.advanceSeconds(15);
 
         long minAgeMs = fetchIndex(east) == 30 ? 0 : 20_000;
-        assertThat(east.getReportedStatus()).as("age from north").anyMatch(status -> status.source().equals("north") && status.ageMs() >= minAgeMs);
+        assertThat(east.getReportedStatus())
+                .as("age from north")
+                .anyMatch(status -> status.source().equals("north") && status.ageMs() >= minAgeMs);
     }
 
     /** East's successor loads North's checkpoint 10, and cannot import its successor. */

@@ -1,32 +1,34 @@
 package io.sitemirror.worker.progress;
 
-import org.apache.kafka.clients.admin.Admin;
-import org.junit.jupiter.api.AfterEach;
-import java.util.ArrayList;
-import java.time.Duration;
-import io.sitemirror.worker.testing.EmbeddedKafka;
-import io.sitemirror.worker.status.Incident;
-import io.sitemirror.worker.topic.admin.InternalTopics;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
 import io.sitemirror.worker.kafka.KafkaClients;
 import io.sitemirror.worker.kafka.KafkaEventLoop;
-import java.util.List;
 import io.sitemirror.worker.kafka.log.LogClients;
-import java.util.Map;
 import io.sitemirror.worker.runtime.ObservableValue;
+import io.sitemirror.worker.status.Incident;
 import io.sitemirror.worker.status.Problem;
 import io.sitemirror.worker.status.ProblemRegistry;
 import io.sitemirror.worker.status.SiteAggregator;
 import io.sitemirror.worker.status.SiteStatus;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import io.sitemirror.worker.testing.TestConfigs;
-import io.sitemirror.worker.topic.admin.TopicAdmin;
-import org.apache.kafka.common.TopicIdPartition;
-import org.apache.kafka.common.Uuid;
 import io.sitemirror.worker.status.WorkerReporter;
 import io.sitemirror.worker.status.WorkerSample;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
+import io.sitemirror.worker.testing.EmbeddedKafka;
+import io.sitemirror.worker.testing.TestConfigs;
+import io.sitemirror.worker.topic.admin.InternalTopics;
+import io.sitemirror.worker.topic.admin.TopicAdmin;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.TopicIdPartition;
+import org.apache.kafka.common.Uuid;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
 class IncidentLogIT {
     private static final Duration TIMEOUT = Duration.ofMinutes(1);
     private static final TopicIdPartition COPY = new TopicIdPartition(Uuid.ONE_UUID, 0, "north.orders");
@@ -36,7 +38,10 @@ class IncidentLogIT {
     private final EmbeddedKafka kafka = EmbeddedKafka.getShared();
     private final KafkaClients clients = new KafkaClients(kafka.getClientProperties());
     private final Admin admin = kafka.createAdmin();
-    private final InternalTopics topics = new InternalTopics(admin, new ObservableValue<>(TestConfigs.createThreeSites("replication: {factor: 1}")), new ProblemRegistry());
+    private final InternalTopics topics = new InternalTopics(
+            admin,
+            new ObservableValue<>(TestConfigs.createThreeSites("replication: {factor: 1}")),
+            new ProblemRegistry());
     private final List<KafkaEventLoop> eventLoops = new ArrayList<>();
 
     @AfterEach
@@ -56,16 +61,21 @@ class IncidentLogIT {
 
         ProblemRegistry second = startWorker();
         waitForKinds(second, "foreign_records", "offsets_deleted");
-        assertThat(aggregateReports(first, second).problemCounts()).isEqualTo(Map.of("foreign_records", 1, "offsets_deleted", 1));
+        assertThat(aggregateReports(first, second).problemCounts())
+                .isEqualTo(Map.of("foreign_records", 1, "offsets_deleted", 1));
 
-        TopicAdmin.getResult(admin.deleteTopics(List.of(IncidentRecords.PARTITION.topic())).all());
-        await().atMost(TIMEOUT).ignoreExceptions().until(() -> IncidentRecords.readOpenIncidents(clients).size() == 2);
+        TopicAdmin.getResult(
+                admin.deleteTopics(List.of(IncidentRecords.PARTITION.topic())).all());
+        await().atMost(TIMEOUT)
+                .ignoreExceptions()
+                .until(() -> IncidentRecords.readOpenIncidents(clients).size() == 2);
         List<Incident> seen = IncidentRecords.readOpenIncidents(clients);
         second.reportDataLoss("offsets_deleted", SUBJECT, "Offsets 5 to 6.", "None.");
         IncidentRecords.acknowledgeIncidents(clients, seen);
         waitForKinds(second, "offsets_deleted");
 
-        await().atMost(TIMEOUT).until(() -> second.getIncidents().listUnstored(1).isEmpty());
+        await().atMost(TIMEOUT)
+                .until(() -> second.getIncidents().listUnstored(1).isEmpty());
         IncidentRecords.acknowledgeIncidents(clients, IncidentRecords.readOpenIncidents(clients));
         ProblemRegistry third = startWorker();
         third.reportForeignRecord(COPY, 7);
@@ -91,10 +101,20 @@ class IncidentLogIT {
     }
 
     private static void waitForKinds(ProblemRegistry problems, String... kinds) {
-        await().atMost(TIMEOUT).untilAsserted(() -> assertThat(problems.getProblems()).extracting(Problem::kind).containsExactly(kinds));
+        await().atMost(TIMEOUT)
+                .untilAsserted(() -> assertThat(problems.getProblems())
+                        .extracting(Problem::kind)
+                        .containsExactly(kinds));
     }
 
     private static SiteStatus aggregateReports(ProblemRegistry... workers) {
-        return SiteAggregator.aggregate("harbor", List.of(), List.of(), List.of(), Stream.of(workers).map(problems -> new WorkerReporter(() -> SAMPLE, problems).createReport()).toList());
+        return SiteAggregator.aggregate(
+                "harbor",
+                List.of(),
+                List.of(),
+                List.of(),
+                Stream.of(workers)
+                        .map(problems -> new WorkerReporter(() -> SAMPLE, problems).createReport())
+                        .toList());
     }
 }

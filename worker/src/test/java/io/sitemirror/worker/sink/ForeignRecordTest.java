@@ -1,14 +1,14 @@
 package io.sitemirror.worker.sink;
 
-import io.sitemirror.worker.status.IncidentLedger;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
+import io.sitemirror.worker.status.IncidentLedger;
 import java.time.Duration;
 import java.util.List;
 import org.apache.kafka.common.header.Header;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -53,8 +53,8 @@ class ForeignRecordTest extends SinkScenario {
         fixture.startOwner();
         copyRecords(1);
         appendForeignRecord(false);
-fixture.advanceMillis(15_000);
-long endOffset = fixture.getLog(0).getEndOffset();
+        fixture.advanceMillis(15_000);
+        long endOffset = fixture.getLog(0).getEndOffset();
 
         fixture.appendToAllPartitions(1);
         fixture.advanceMillis(3_000);

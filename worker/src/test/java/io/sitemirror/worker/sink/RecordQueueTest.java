@@ -1,6 +1,5 @@
 package io.sitemirror.worker.sink;
 
-import org.apache.kafka.common.TopicIdPartition;
 import static io.sitemirror.testing.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -21,6 +20,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.header.Header;
@@ -33,8 +33,8 @@ class RecordQueueTest {
     private static final Uuid TOPIC_ID = new Uuid(1, 1);
 
     private final SinkFixture fixture = new SinkFixture(new Random(1), 1, 1);
-    private final PartitionProblems problems =
-            new PartitionProblems(fixture.simulation, fixture.problems, new TopicIdPartition(Uuid.ONE_UUID, 0, SinkFixture.COPY));
+    private final PartitionProblems problems = new PartitionProblems(
+            fixture.simulation, fixture.problems, new TopicIdPartition(Uuid.ONE_UUID, 0, SinkFixture.COPY));
     private final RecordQueue queue = new RecordQueue(
             new OriginPartition("north", "orders", 0),
             problems,

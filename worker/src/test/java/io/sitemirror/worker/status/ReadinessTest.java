@@ -156,12 +156,22 @@ class ReadinessTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"position_below_log_start, WOULD_SKIP", "position_limit_exceeded, PARTLY_MIRRORED", "position_conflict, CONFLICT", "longer_copy_at_peer, LONGER_COPY"})
+    @CsvSource({
+        "position_below_log_start, WOULD_SKIP",
+        "position_limit_exceeded, PARTLY_MIRRORED",
+        "position_conflict, CONFLICT",
+        "longer_copy_at_peer, LONGER_COPY"
+    })
     void groupThatMaySkipRecordsNeedsAcceptance(String problemKind, Readiness.Condition condition) {
-        SiteStatus status = aggregateSamples(Map.of(problemKind, 1), createSample(new CatchUpStatus(0, 60_000, 0), 500, 1));
+        SiteStatus status =
+                aggregateSamples(Map.of(problemKind, 1), createSample(new CatchUpStatus(0, 60_000, 0), 500, 1));
 
-        assertThat(new Readiness(status, List.of(), Set.of()).getFailures()).singleElement().asString().containsIgnoringCase("accept=" + condition);
-        assertThat(new Readiness(status, List.of(), Set.of(condition)).getFailures()).isEmpty();
+        assertThat(new Readiness(status, List.of(), Set.of()).getFailures())
+                .singleElement()
+                .asString()
+                .containsIgnoringCase("accept=" + condition);
+        assertThat(new Readiness(status, List.of(), Set.of(condition)).getFailures())
+                .isEmpty();
     }
 
     private static SiteStatus createStatusWithDarkNorth(int eastConnectionCount) {

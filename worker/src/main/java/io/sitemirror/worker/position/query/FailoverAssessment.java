@@ -1,6 +1,5 @@
 package io.sitemirror.worker.position.query;
 
-import io.sitemirror.worker.proto.CopyEnd;
 import io.sitemirror.worker.position.model.TranslationState;
 import io.sitemirror.worker.proto.CopyReaders;
 import io.sitemirror.worker.proto.GroupSummary;
@@ -139,7 +138,8 @@ public record FailoverAssessment(
                 mergeTopics(remotes, GroupSummary::getUnverifiedTopicsList),
                 unfinishedTopics,
                 List.copyOf(local.getRaisedUnreadTopicsList()),
-                List.copyOf(local.getTopicsOutsideTopologyList()), mergeTopics(remotes, GroupSummary::getUnreadForeignTopicsList),
+                List.copyOf(local.getTopicsOutsideTopologyList()),
+                mergeTopics(remotes, GroupSummary::getUnreadForeignTopicsList),
                 List.copyOf(local.getConflictSitesList()));
     }
 
@@ -421,7 +421,8 @@ public record FailoverAssessment(
     private static boolean missesTopics(GroupSummary local, List<GroupSummary> remotes) {
         return local.getUnfinishedDeletedTopicsCount() > 0
                 || local.getTopicsOutsideTopologyCount() > 0
-                || remotes.stream().anyMatch(remote -> remote.getMissedTopicsCount() + remote.getUnreadForeignTopicsCount() > 0);
+                || remotes.stream()
+                        .anyMatch(remote -> remote.getMissedTopicsCount() + remote.getUnreadForeignTopicsCount() > 0);
     }
 
     private static boolean hasPositions(GroupSummary summary, TranslationState... states) {

@@ -111,7 +111,8 @@ public record FailoverReport(String target, List<String> unreachableSites, List<
             List<String> unverifiedTopics,
             List<String> unfinishedDeletedTopics,
             List<String> raisedUnreadTopics,
-            List<String> topicsOutsideTopology, List<String> unreadForeignTopics,
+            List<String> topicsOutsideTopology,
+            List<String> unreadForeignTopics,
             List<String> conflictSites) {}
 
     /** Returns whether there are groups, and all can start at the target with no skip and no repeat. */

@@ -1,27 +1,17 @@
 package io.sitemirror.worker.position.query;
 
-import org.apache.commons.lang3.math.NumberUtils;
-import io.sitemirror.worker.runtime.DaemonThreads;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
-import java.util.stream.Collectors;
-import org.apache.commons.lang3.exception.ExceptionUtils;
-import org.apache.kafka.common.errors.InterruptException;
-import org.jspecify.annotations.Nullable;
+import org.apache.commons.lang3.math.NumberUtils;
 
 /** Matches the patterns of requests with RE2/J, whose time is linear, because the thread that mirrors positions runs it. */
 public final class GroupMatcher {
@@ -72,7 +62,8 @@ public final class GroupMatcher {
         Set<String> selected = new HashSet<>();
         for (String name : names.get()) {
             if (System.nanoTime() - deadlineNanos > 0) {
-                throw new PatternSyntaxException("matching it takes over " + timeout.toMillis() + " ms", expression, -1);
+                throw new PatternSyntaxException(
+                        "matching it takes over " + timeout.toMillis() + " ms", expression, -1);
             }
             if (pattern.matches(name)) {
                 selected.add(name);
@@ -82,16 +73,21 @@ public final class GroupMatcher {
     }
 
     private static com.google.re2j.Pattern compilePattern(String expression) {
-        double expansionFactor = GROUP_REPETITION.matcher(expression).results()
-                .mapToDouble(match -> Math.max(1, Math.max(NumberUtils.toInt(match.group(1)), NumberUtils.toInt(match.group(2)))))
+        double expansionFactor = GROUP_REPETITION
+                .matcher(expression)
+                .results()
+                .mapToDouble(match ->
+                        Math.max(1, Math.max(NumberUtils.toInt(match.group(1)), NumberUtils.toInt(match.group(2)))))
                 .reduce(1, (left, right) -> left * right);
         if (expansionFactor > MAX_EXPANSION_FACTOR) {
-            throw new PatternSyntaxException("the product of its groups' repetition counts exceeds " + MAX_EXPANSION_FACTOR, expression, -1);
+            throw new PatternSyntaxException(
+                    "the product of its groups' repetition counts exceeds " + MAX_EXPANSION_FACTOR, expression, -1);
         }
         try {
             return com.google.re2j.Pattern.compile(expression, com.google.re2j.Pattern.DOTALL);
         } catch (com.google.re2j.PatternSyntaxException e) {
-            throw new PatternSyntaxException(e.getDescription() + "; RE2 syntax has no lookaround or backreference", expression, -1);
+            throw new PatternSyntaxException(
+                    e.getDescription() + "; RE2 syntax has no lookaround or backreference", expression, -1);
         } catch (StackOverflowError e) {
             throw new PatternSyntaxException("it is nested too deeply", expression, -1);
         }

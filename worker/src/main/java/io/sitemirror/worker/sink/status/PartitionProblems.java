@@ -1,17 +1,13 @@
 package io.sitemirror.worker.sink.status;
 
-import org.apache.kafka.common.TopicIdPartition;
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.client.OriginPosition;
-import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.runtime.PartitionFaultException;
 import io.sitemirror.worker.runtime.Scheduler;
 import io.sitemirror.worker.status.ProblemRegistry;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.Map;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.ConcurrentTransactionsException;
 import org.apache.kafka.common.errors.InvalidPidMappingException;
@@ -35,32 +31,28 @@ public final class PartitionProblems {
     public static final String DUPLICATE_RECORDS = "duplicate_records";
     public static final String POSSIBLE_DUPLICATES = "possible_duplicates";
 
-    
-
     /** A retriable error is reported only after this time, which exceeds a leader election. */
     private static final Duration GRACE_PERIOD = Duration.ofSeconds(5);
 
-    
     private static final String DUPLICATES_FIX = "Deduplicate by the " + OriginHeader.KEY + " header.";
 
     /** Offsets of a copy that were deleted before they were in the offset syncs, as found at {@code foundNanos}. */
     public record DeletedTail(long startOffset, long endOffset, long foundNanos) {}
 
-    
     private final Scheduler scheduler;
     private final ProblemRegistry registry;
     private final TopicIdPartition partition;
-private final String subject;
+    private final String subject;
     private @Nullable KafkaException error;
     private long firstErrorNanos;
-    
+
     private boolean blocked;
 
     public PartitionProblems(Scheduler scheduler, ProblemRegistry registry, TopicIdPartition partition) {
         this.scheduler = scheduler;
         this.registry = registry;
         this.partition = partition;
-subject = partition.topicPartition().toString();
+        subject = partition.topicPartition().toString();
     }
 
     public void setError(KafkaException newError) {
@@ -222,7 +214,7 @@ subject = partition.topicPartition().toString();
 
     private void reportIncident(String kind, String cause, String fix) {
         registry.reportDataLoss(kind, subject, cause, fix);
-        }
+    }
 
     private static Throwable unwrap(KafkaException error) {
         return error.getCause() instanceof KafkaException cause ? cause : error;

@@ -1,17 +1,16 @@
 package io.sitemirror.worker.position.query;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.sitemirror.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class GroupMatcherTest {
@@ -21,10 +20,16 @@ class GroupMatcherTest {
 
     @Test
     void selectsAmongManyGroupsByPattern() {
-        List<String> names = IntStream.range(0, 200_000).mapToObj(index -> "billing-consumer-" + index).toList();
+        List<String> names = IntStream.range(0, 200_000)
+                .mapToObj(index -> "billing-consumer-" + index)
+                .toList();
 
-        assertThat(NAMES).filteredOn(matcher.selectGroups("bill.*", () -> NAMES)).containsExactly("billing", "billing.v2");
-        assertThat(names).filteredOn(matcher.selectGroups(".*-.*-.*999", () -> names)).hasSize(200);
+        assertThat(NAMES)
+                .filteredOn(matcher.selectGroups("bill.*", () -> NAMES))
+                .containsExactly("billing", "billing.v2");
+        assertThat(names)
+                .filteredOn(matcher.selectGroups(".*-.*-.*999", () -> names))
+                .hasSize(200);
     }
 
     /** A backtracking matcher needs 2^60 steps for two of these, and overflows its stack for the third. */
@@ -34,13 +39,17 @@ class GroupMatcherTest {
 
         assertThat(names).noneMatch(matcher.selectGroups("billing" + "(|)".repeat(60) + "x", () -> names));
         assertThat(names).noneMatch(matcher.selectGroups("(.*a){20}b", () -> names));
-        assertThat(names).filteredOn(matcher.selectGroups("((a|b)|c)*", () -> names)).hasSize(2);
+        assertThat(names)
+                .filteredOn(matcher.selectGroups("((a|b)|c)*", () -> names))
+                .hasSize(2);
     }
 
     @ParameterizedTest
     @CsvSource({"(?!track).*, lookaround", "((a{1000}){1000}){1000}, repetition counts"})
     void namesWhyItRefusesAPattern(String expression, String reason) {
-        assertThatThrownBy(() -> matcher.selectGroups(expression, () -> NAMES)).isInstanceOf(PatternSyntaxException.class).hasMessageContaining(reason);
+        assertThatThrownBy(() -> matcher.selectGroups(expression, () -> NAMES))
+                .isInstanceOf(PatternSyntaxException.class)
+                .hasMessageContaining(reason);
     }
 
     @ParameterizedTest
@@ -63,7 +72,11 @@ class GroupMatcherTest {
     void endsAtItsTimeoutAndStillSelectsByName() {
         GroupMatcher expired = new GroupMatcher(Duration.ofMillis(-1));
 
-        assertThatThrownBy(() -> expired.selectGroups("b.*", () -> NAMES)).isInstanceOf(PatternSyntaxException.class).hasMessageContaining("takes over");
-        assertThat(NAMES).filteredOn(expired.selectGroups("billing", () -> NAMES)).containsExactly("billing");
+        assertThatThrownBy(() -> expired.selectGroups("b.*", () -> NAMES))
+                .isInstanceOf(PatternSyntaxException.class)
+                .hasMessageContaining("takes over");
+        assertThat(NAMES)
+                .filteredOn(expired.selectGroups("billing", () -> NAMES))
+                .containsExactly("billing");
     }
 }

@@ -984,7 +984,8 @@ class TopicReconciliationIT {
                         "required config {retenton.ms=1}",
                         "The brokers accept copies from east",
                         "broker.session.timeout.ms=3000",
-                        "full time index")
+                        "full time index",
+                        "min.compaction.lag.ms")
                 .doesNotContain("before 3.9");
     }
 
@@ -1009,7 +1010,7 @@ class TopicReconciliationIT {
                 tls: {enabled: false}
                 """.formatted(harbor.kafka.getCluster().bootstrapServers());
         Findings findings = new Findings();
-        ClusterCheck.run(TestConfigs.parse(yaml + additionalYaml), site, List.of(), findings);
+        ClusterCheck.run(TestConfigs.parse(yaml + additionalYaml), site, null, findings);
         return findings.getFindings().toString();
     }
 
