@@ -12,6 +12,7 @@ import io.sitemirror.worker.link.Service;
 import io.sitemirror.worker.link.Transport;
 import io.sitemirror.worker.position.engine.ShardEngine;
 import io.sitemirror.worker.position.query.GroupMatcher;
+import io.sitemirror.worker.position.query.GroupPage;
 import io.sitemirror.worker.position.query.QueryCircuitBreaker;
 import io.sitemirror.worker.position.session.ShardContext;
 import io.sitemirror.worker.position.wire.MessageCompression;
@@ -36,6 +37,7 @@ import java.util.concurrent.CompletionException;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.regex.PatternSyntaxException;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -197,15 +199,23 @@ final class PositionsServer implements Requests.Handler {
     }
 
     private PositionsResponse describeGroups(String peerSite, PositionsRequest request) {
+        GroupPage page = GroupPage.of(request);
+        Supplier<List<String>> names = () -> mirror.getRunningShards().stream()
+                .flatMap(shard -> shard.engine.getGroupNames().stream())
+                .filter(page::contains)
+                .toList();
         Predicate<String> selector = request.hasGroup()
                 ? request.getGroup()::equals
-                : matcher.selectGroups(
-                        request.getGroupPattern(),
-                        () -> mirror.getRunningShards().stream()
-                                .flatMap(shard -> shard.engine.getGroupNames().stream())
-                                .toList());
-        PositionsResponse.Builder response = PositionsResponse.newBuilder();
-        ShardEngine.GroupQuery query = new ShardEngine.GroupQuery(peerSite, request, selector, catalog.get());
+                : matcher.selectGroups(request.getGroupPattern(), names);
+        int requiredPageCount = page.findRequiredCount(
+                () -> names.get().stream().filter(selector).count());
+        PositionsResponse.Builder response = PositionsResponse.newBuilder()
+                .addAllRequiredPageCounts(requiredPageCount == 0 ? List.of() : List.of(requiredPageCount));
+        ShardEngine.GroupQuery query = new ShardEngine.GroupQuery(
+                peerSite,
+                request,
+                group -> requiredPageCount == 0 && page.contains(group) && selector.test(group),
+                catalog.get());
         for (PositionShard shard : mirror.getRunningShards()) {
             response.addShards(shard.id.index());
             shard.engine.describeGroups(query, response);
@@ -337,6 +347,7 @@ final class PositionsServer implements Requests.Handler {
                 .addSites(name)
                 .addAllCompleteSites(complete ? List.of(name) : List.of())
                 .setError(merged.getError())
+                .addAllRequiredPageCounts(merged.getRequiredPageCountsList())
                 .addAllCopyReaders(merged.getCopyReadersList().stream()
                         .filter(readers -> readers.getSite().equals(name)
                                 && merged.getCopyReadersCount() == merged.getShardsCount())

@@ -10,7 +10,6 @@ import io.sitemirror.worker.offsetsync.OriginGap;
 import io.sitemirror.worker.position.query.FailoverReport;
 import io.sitemirror.worker.position.query.FailoverReport.State;
 import io.sitemirror.worker.position.query.FailoverRun;
-import io.sitemirror.worker.position.query.PositionsClient;
 import io.sitemirror.worker.testing.TestConfigs;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
@@ -316,21 +315,6 @@ class FailoverEvidenceTest extends PositionScenario {
         north.leaveGroup(READER);
 
         assertThat(runFailover(east, null).state()).isEqualTo(expected);
-    }
-
-    /** The leader disregards the seeds in these topics when it bounds a copy's retention. */
-    @Test
-    void seededTopicIsUnmatchedOnceTheMembersAtAnotherSiteHaveDiscoveredIt() throws Exception {
-        runReader(north, 400);
-        north.joinGroup(READER, SimulatedMesh.SITE_NAMES);
-        createDeadLetterTopic(List.of(north, east));
-        PositionsClient client = new SimulatedCommands(mesh, reports::add).createClient(east);
-        assertThat(client.findUnmatchedTopics(List.of(READER)).get(READER)).isEmpty();
-
-        mesh.advanceSeconds(400);
-
-        assertThat(client.findUnmatchedTopics(List.of(GROUP, READER)).get(READER))
-                .containsExactly("harbor.orders-dlt");
     }
 
     @Test

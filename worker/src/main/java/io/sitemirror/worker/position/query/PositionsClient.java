@@ -13,18 +13,12 @@ import io.sitemirror.worker.proto.PositionsResponse;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +27,6 @@ public final class PositionsClient {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
     private static final long MIN_POLL_INTERVAL_MS = 500;
     private static final int MAX_ATTEMPT_COUNT = 10;
-    private static final int MAX_NAMED_GROUP_COUNT = 100;
 
     private final Transport transport;
     private final String site;
@@ -100,39 +93,6 @@ public final class PositionsClient {
         }
     }
 
-    /** See {@link #selectUnmatchedTopics}. */
-    public Map<String, Set<String>> findUnmatchedTopics(Collection<String> groupIds)
-            throws IOException, InterruptedException {
-        String pattern = groupIds.size() > MAX_NAMED_GROUP_COUNT
-                ? ".*"
-                : groupIds.stream().map(Pattern::quote).collect(Collectors.joining("|"));
-        return selectUnmatchedTopics(
-                sendRequest(
-                        PositionsRequest.newBuilder().setGroupPattern(pattern).build()),
-                site);
-    }
-
-    /**
-     * Returns, by group ID, the seeded topics of {@code localSite} that members have discovered without subscribing to
-     * them, at every site with clients of the group. A site that cannot tell may have a reader.
-     */
-    public static Map<String, Set<String>> selectUnmatchedTopics(PositionsResponse response, String localSite) {
-        if (!response.getCompleteSitesList().containsAll(response.getSitesList())) {
-            return Map.of();
-        }
-        Map<String, Set<String>> topicsByGroup = new HashMap<>();
-        for (GroupSummary summary : response.getGroupsList()) {
-            if (!summary.getWithoutLocalClients() || summary.getSubscriptionKnown()) {
-                Set<String> topics =
-                        new HashSet<>(summary.getSubscriptionKnown() ? summary.getUnmatchedTopicsList() : List.of());
-                topicsByGroup
-                        .computeIfAbsent(summary.getGroup(), unused -> topics)
-                        .retainAll(topics);
-            }
-        }
-        return topicsByGroup;
-    }
-
     /** Throws {@link IOException} unless all sites report within {@code timeout} that {@code group} is not active. */
     public void waitUntilGroupStops(String group, Duration timeout) throws IOException, InterruptedException {
         long startNanos = System.nanoTime();
@@ -177,6 +137,12 @@ public final class PositionsClient {
     }
 
     private PositionsResponse sendRequest(PositionsRequest request) throws IOException, InterruptedException {
+        return request.hasGroup()
+                ? sendUntilComplete(request)
+                : PagedQuery.queryPages(request, this::sendUntilComplete);
+    }
+
+    private PositionsResponse sendUntilComplete(PositionsRequest request) throws IOException, InterruptedException {
         for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
             PositionsResponse response =
                     PositionsResponse.parseFrom(MessageCompression.decompress(sendToAnyWorker(request.toByteArray())));

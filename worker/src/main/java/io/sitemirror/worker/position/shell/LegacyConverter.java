@@ -63,7 +63,11 @@ final class LegacyConverter {
         List<Long> starts = new ArrayList<>(lineage.starts());
         for (Checkpoint other : known) {
             Lineage otherLineage = other.getLineage();
-            if (otherLineage.starts().size() > 1 && !lineage.lacksRewind(otherLineage)) {
+            long run = Math.max(
+                    other.version().revision() + 1, otherLineage.rewinds().getCounter(other.getSite()));
+            boolean replacesRun =
+                    !lineage.starts().isEmpty() && lineage.rewinds().getCounter(other.getSite()) >= run;
+            if ((replacesRun || otherLineage.starts().size() > 1) && !lineage.lacksRewind(otherLineage)) {
                 starts.addAll(otherLineage.starts());
             }
             for (long startId : lineage.starts().isEmpty() ? List.<Long>of() : otherLineage.starts()) {

@@ -1,0 +1,35 @@
+package io.sitemirror.worker.position.query;
+
+import io.sitemirror.worker.proto.PositionsRequest;
+import java.util.function.LongSupplier;
+
+/**
+ * The part of all groups that one request of a {@link PagedQuery} selects. A worker describes a page on the thread that
+ * translates positions, so its size bounds their delay. All sites assign a group to the same page.
+ *
+ * @param count the number of pages, or 0 if the command does not ask for further pages
+ */
+public record GroupPage(int index, int count) {
+    /** The most groups that one worker describes per request. */
+    static final int MAX_GROUP_COUNT = 4_000;
+
+    /** Leaves room for uneven pages, and for groups that start during the query. */
+    private static final int TARGET_GROUP_COUNT = 3_000;
+
+    public static GroupPage of(PositionsRequest request) {
+        return new GroupPage(request.getPageIndex(), request.getPageCount());
+    }
+
+    /** The shard of a group depends on the same hash code, so the page takes other bits of it. */
+    public boolean contains(String group) {
+        return count <= 1 || ((group.hashCode() * 0x9E3779B9) >>> Byte.SIZE) % count == index;
+    }
+
+    /** Returns the page count that is needed if a worker has {@code selectedGroups} in this page, or 0 if this one suffices. */
+    public int findRequiredCount(LongSupplier selectedGroups) {
+        long groupCount = count <= 0 ? 0 : selectedGroups.getAsLong();
+        return groupCount <= MAX_GROUP_COUNT
+                ? 0
+                : (int) Math.min(Integer.MAX_VALUE, groupCount * count / TARGET_GROUP_COUNT + 1);
+    }
+}

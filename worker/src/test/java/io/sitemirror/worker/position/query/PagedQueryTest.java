@@ -1,0 +1,60 @@
+package io.sitemirror.worker.position.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import io.sitemirror.worker.proto.CopyReaders;
+import io.sitemirror.worker.proto.GroupSummary;
+import io.sitemirror.worker.proto.PositionsRequest;
+import io.sitemirror.worker.proto.PositionsResponse;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PagedQueryTest {
+    private static final List<String> GROUPS =
+            IntStream.range(0, 100).mapToObj(index -> "group-" + index).toList();
+
+    @Test
+    void groupsOfAWorkerThatIgnoresPagesAreReportedOnce() throws Exception {
+        PositionsResponse merged = PagedQuery.queryPages(PositionsRequest.getDefaultInstance(), request -> {
+            PositionsResponse.Builder response = PositionsResponse.newBuilder().addSites("north");
+            GROUPS.forEach(group -> response.addGroupsBuilder().setGroup(group));
+            response.addCopyReadersBuilder().setSite("north").addAllGroups(GROUPS);
+            return (request.getPageCount() < 3 ? response.addRequiredPageCounts(3) : response).build();
+        });
+
+        assertThat(merged.getSitesList()).containsExactly("north");
+        assertThat(merged.getGroupsList()).map(GroupSummary::getGroup).containsExactlyInAnyOrderElementsOf(GROUPS);
+        assertThat(merged.getCopyReadersList())
+                .flatMap(CopyReaders::getGroupsList)
+                .containsExactlyInAnyOrderElementsOf(GROUPS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void siteThatMissesOnePageIsIncomplete(int missedIndex) throws Exception {
+        PositionsResponse merged = PagedQuery.queryPages(
+                PositionsRequest.getDefaultInstance(),
+                request -> PositionsResponse.newBuilder()
+                        .addAllRequiredPageCounts(request.getPageCount() < 3 ? List.of(2, 3) : List.of())
+                        .addAllCompleteSites(
+                                request.getPageIndex() == missedIndex ? List.of("east") : List.of("east", "north"))
+                        .build());
+
+        assertThat(merged.getCompleteSitesList()).containsExactly("east");
+    }
+
+    @Test
+    void refusesAReportBeyondThePageLimit() {
+        assertThatIOException()
+                .isThrownBy(() -> PagedQuery.queryPages(
+                        PositionsRequest.getDefaultInstance(),
+                        request -> PositionsResponse.newBuilder()
+                                .addRequiredPageCounts(5_000)
+                                .build()))
+                .withMessageContaining("matches fewer groups");
+    }
+}
