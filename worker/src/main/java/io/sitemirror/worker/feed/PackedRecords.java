@@ -3,9 +3,11 @@ package io.sitemirror.worker.feed;
 import io.sitemirror.worker.kafka.RawHeader;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.AbstractList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.RandomAccess;
 import org.apache.kafka.common.header.Header;
@@ -41,6 +43,38 @@ public final class PackedRecords extends AbstractList<OriginRecord> implements R
         this.rows = rows;
         this.headerSpans = headerSpans;
         recordCount = rows.length / COLUMN_COUNT;
+    }
+
+    /** Returns a copy of {@code records}. */
+    public static PackedRecords packRecords(List<OriginRecord> records) {
+        Builder builder = new Builder();
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        for (OriginRecord record : records) {
+            for (Header header : record.headers()) {
+                byte[] value = header.value();
+                builder.addHeader(
+                        appendField(bytes, ByteBuffer.wrap(RawHeader.of(header).keyBytes())),
+                        appendField(bytes, value == null ? null : ByteBuffer.wrap(value)));
+            }
+            builder.addRecord(
+                    record.offset(),
+                    record.leaderEpoch(),
+                    record.timestamp(),
+                    appendField(bytes, record.key()),
+                    appendField(bytes, record.value()));
+        }
+        return builder.build(bytes.toByteArray());
+    }
+
+    private static long appendField(ByteArrayOutputStream bytes, @Nullable ByteBuffer field) {
+        if (field == null) {
+            return NULL_SPAN;
+        }
+        int start = bytes.size();
+        byte[] content = new byte[field.remaining()];
+        field.duplicate().get(content);
+        bytes.writeBytes(content);
+        return createSpan(start, content.length);
     }
 
     static long createSpan(int start, int size) {

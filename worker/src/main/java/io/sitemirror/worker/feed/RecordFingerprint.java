@@ -7,24 +7,29 @@ import io.sitemirror.worker.proto.FeedRequest;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 
 /** Identifies an origin record even if a restore from a snapshot has reused its coordinates. */
 public record RecordFingerprint(OriginHeader coordinates, long timestamp, int checksum) {
+    /** Marks an {@link InferredTombstone}, also in stored offset syncs. */
+    private static final int INFERRED_CHECKSUM = 0x494E4644;
+
     public RecordFingerprint {
         // Copies that version 0.1.0 wrote have -1 for every negative timestamp.
         timestamp = Math.max(timestamp, -1);
     }
 
     public static RecordFingerprint of(OriginHeader coordinates, LogRecord record) {
-        return new RecordFingerprint(coordinates, record.timestamp(), computeChecksum(record.key(), record.value()));
+        return new RecordFingerprint(
+                coordinates, record.timestamp(), computeChecksum(record.key(), record.value(), record.headers()));
     }
 
     public static RecordFingerprint of(Uuid topicId, OriginRecord record) {
         return new RecordFingerprint(
                 new OriginHeader(topicId, record.leaderEpoch(), record.offset()),
                 record.timestamp(),
-                computeChecksum(record.key(), record.value()));
+                computeChecksum(record.key(), record.value(), record.headers()));
     }
 
     public static RecordFingerprint fromProto(Uuid topicId, FeedRequest.LastRecord message) {
@@ -62,6 +67,11 @@ public record RecordFingerprint(OriginHeader coordinates, long timestamp, int ch
         return coordinates.leaderEpoch() == OriginPosition.UNKNOWN_EPOCH;
     }
 
+    /** Returns whether this may be an {@link InferredTombstone}, which no other site can compare. */
+    public boolean isInferred() {
+        return checksum == INFERRED_CHECKSUM;
+    }
+
     FeedRequest.LastRecord toProto() {
         return FeedRequest.LastRecord.newBuilder()
                 .setLeaderEpoch(coordinates.leaderEpoch())
@@ -71,7 +81,10 @@ public record RecordFingerprint(OriginHeader coordinates, long timestamp, int ch
                 .build();
     }
 
-    private static int computeChecksum(@Nullable ByteBuffer key, @Nullable ByteBuffer value) {
+    private static int computeChecksum(@Nullable ByteBuffer key, @Nullable ByteBuffer value, Header[] headers) {
+        if (InferredTombstone.matches(value, headers)) {
+            return INFERRED_CHECKSUM;
+        }
         CRC32C checksum = new CRC32C();
         if (key != null) {
             checksum.update(key.duplicate());

@@ -1,14 +1,22 @@
 package io.sitemirror.worker.sink;
 
+import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.feed.PackedRecords;
 import io.sitemirror.worker.feed.RecordBlock;
 import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.worker.runtime.Scheduler;
+import io.sitemirror.worker.sink.divergence.SearchScope;
 import io.sitemirror.worker.sink.status.PartitionProblems;
+import io.sitemirror.worker.sink.tombstone.RepairBudget;
+import io.sitemirror.worker.sink.tombstone.TombstoneRepair;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** Reports a gap in a compacted origin that is old enough to have held a tombstone. See journal/bug-missed-tombstones.md. */
+/**
+ * Finds a gap in a compacted origin that is old enough to have held a tombstone, and starts a {@link TombstoneRepair} before
+ * it. See journal/bug-missed-tombstones.md.
+ */
 final class MissedTombstoneDetector {
     /** The time at which a current partition was last caught up can be several seconds old. */
     private static final long MIN_AGE_MS = 10_000;
@@ -18,39 +26,96 @@ final class MissedTombstoneDetector {
     private final Scheduler scheduler;
     private final PartitionProblems problems;
     private final Supplier<CopySettings> settings;
+    private final RepairBudget budget;
+    private @Nullable TombstoneRepair repair;
+    private long gapOffset;
     private long nextReportNanos;
 
-    MissedTombstoneDetector(Scheduler scheduler, PartitionProblems problems, Supplier<CopySettings> settings) {
+    MissedTombstoneDetector(
+            Scheduler scheduler, PartitionProblems problems, Supplier<CopySettings> settings, RepairBudget budget) {
         this.scheduler = scheduler;
         this.problems = problems;
         this.settings = settings;
+        this.budget = budget;
         nextReportNanos = scheduler.getNanoTime();
     }
 
-    /** Checks {@code block}, which starts at {@code startOffset}, before {@code queue} adds it. */
-    void checkBlock(RecordBlock block, long startOffset, RecordQueue queue) {
-        long retentionMs = settings.get().tombstoneRetentionMs();
-        PackedRecords records = block.records();
-        if (retentionMs == Long.MAX_VALUE || block.nextPosition().offset() - startOffset <= records.size()) {
-            return;
+    /**
+     * Returns what {@code queue} must add for {@code block}, which begins at {@code start}. After null, the queue must end its
+     * subscription, and {@link #maySubscribe} says when it can continue.
+     */
+    @Nullable
+    RecordBlock repairBlock(RecordBlock block, OriginPosition start, RecordQueue queue) {
+        if (repair != null && !(repair.continuesAt(start) && repair.isScanComplete())) {
+            cancelRepair();
         }
+        long maxAgeMs = Math.max(settings.get().tombstoneRetentionMs(), MIN_AGE_MS);
+        long offset = repair != null && repair.coversBlock(block, maxAgeMs)
+                ? -1
+                : findOldGap(block, start.offset(), maxAgeMs, queue);
+        if (offset >= 0) {
+            gapOffset = offset;
+            if (!queue.isSubscribedToPeer() && (repair == null || !repair.isScanRecent())) {
+                cancelRepair();
+                repair = new TombstoneRepair(scheduler, budget, start, this::reportGap);
+                return null;
+            }
+            reportGap();
+        }
+        return repair == null ? block : repair.repairBlock(block);
+    }
+
+    /**
+     * Returns whether the origin's stream may continue, and advances the repair otherwise.
+     *
+     * @param onChange runs when the result becomes true
+     */
+    boolean maySubscribe(RecordQueue queue, Supplier<SearchScope> scopeFactory, long copyEndOffset, Runnable onChange) {
+        if (repair != null && !repair.continuesAt(queue.getPosition())) {
+            cancelRepair();
+        }
+        if (repair == null || repair.isScanComplete()) {
+            return true;
+        }
+        if (queue.isEmpty()) {
+            repair.advanceScan(scopeFactory, copyEndOffset, onChange);
+        }
+        return false;
+    }
+
+    /** The next old gap starts another repair. */
+    void cancelRepair() {
+        if (repair != null) {
+            repair.releaseMemory();
+            repair = null;
+        }
+    }
+
+    private void reportGap() {
         long nowNanos = scheduler.getNanoTime();
+        if (nowNanos - nextReportNanos >= 0) {
+            nextReportNanos = nowNanos + REPORT_INTERVAL_NANOS;
+            problems.reportPossibleMissedTombstones(gapOffset, settings.get().tombstoneRetentionMs());
+        }
+    }
+
+    /** Returns the first offset that {@code block} skips if that may be older than {@code maxAgeMs}, and -1 otherwise. */
+    private long findOldGap(RecordBlock block, long startOffset, long maxAgeMs, RecordQueue queue) {
+        PackedRecords records = block.records();
+        if (maxAgeMs == Long.MAX_VALUE || block.nextPosition().offset() - startOffset <= records.size()) {
+            return -1;
+        }
         long nowMs = scheduler.getCurrentTimeMillis();
-        long maxAgeMs = Math.max(retentionMs, MIN_AGE_MS);
-        if (nowNanos - nextReportNanos < 0
-                || nowMs - settings.get().topic().history().createdMs() <= maxAgeMs
-                || queue.hasReceivedAllWithin(TimeUnit.MILLISECONDS.toNanos(maxAgeMs), nowNanos)) {
-            return;
+        if (nowMs - settings.get().topic().history().createdMs() <= maxAgeMs
+                || queue.hasReceivedAllWithin(TimeUnit.MILLISECONDS.toNanos(maxAgeMs), scheduler.getNanoTime())) {
+            return -1;
         }
         int index = 0;
         while (index < records.size() && records.getOffset(index) == startOffset + index) {
             index++;
         }
         long timestamp = index > 0 ? records.getTimestamp(index - 1) : getLastTimestamp(queue);
-        if (timestamp < nowMs - maxAgeMs || timestamp > nowMs + MIN_AGE_MS) {
-            nextReportNanos = nowNanos + REPORT_INTERVAL_NANOS;
-            problems.reportPossibleMissedTombstones(startOffset + index, retentionMs);
-        }
+        return timestamp < nowMs - maxAgeMs || timestamp > nowMs + MIN_AGE_MS ? startOffset + index : -1;
     }
 
     private static long getLastTimestamp(RecordQueue queue) {

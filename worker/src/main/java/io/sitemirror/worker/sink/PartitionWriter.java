@@ -31,6 +31,7 @@ import io.sitemirror.worker.sink.fence.UnstoredRecords;
 import io.sitemirror.worker.sink.status.FlowCounters;
 import io.sitemirror.worker.sink.status.PartitionProblems;
 import io.sitemirror.worker.sink.status.PartitionProblems.DeletedTail;
+import io.sitemirror.worker.sink.tombstone.RepairBudget;
 import io.sitemirror.worker.source.CopyStates;
 import io.sitemirror.worker.topic.AdoptedPrefix;
 import io.sitemirror.worker.topic.OriginTopic;
@@ -89,6 +90,7 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
     private final TopicIdPartition partition;
     private final PartitionAppender appender;
     private final PartitionProblems problems;
+    private final MissedTombstoneDetector tombstones;
     private final RecordQueue queue;
     private final UpstreamSelector upstreams;
     private final OriginRetention originRetention = new OriginRetention();
@@ -118,6 +120,7 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
     PartitionWriter(
             SinkContext context,
             AppendScheduler appendScheduler,
+            RepairBudget repairBudget,
             FlowCounters counters,
             CopySettings settings,
             int index) {
@@ -132,10 +135,11 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
         appender = context.producer().createAppender(partition);
         problems = new PartitionProblems(context.scheduler(), context.problems(), partition);
         progressNanos = context.scheduler().getNanoTime();
+        tombstones = new MissedTombstoneDetector(context.scheduler(), problems, this::getSettings, repairBudget);
         queue = new RecordQueue(
                 new OriginPartition(topic.origin().site(), topic.origin().name(), index),
                 problems,
-                new MissedTombstoneDetector(context.scheduler(), problems, this::getSettings),
+                tombstones,
                 new CopyHistories(context.syncs(), partition.topicPartition()),
                 progressNanos,
                 this::continueIfIdle);
@@ -211,6 +215,9 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
                 || !previousOriginId.equals(settings.topic().origin().topicId())) {
             upstreams.reset();
         }
+        if (!isEnabled() || !previousOriginId.equals(settings.topic().origin().topicId())) {
+            tombstones.cancelRepair();
+        }
         boolean enabled = queue.isSubscribedToPeer() ? settings.isEnabledForPeers() : isEnabled();
         if (!enabled || !queue.isSubscribedTo(settings.topic().origin().topicId())) {
             queue.unsubscribe();
@@ -242,6 +249,7 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
         state = State.DETACHED;
         takeover = null;
         operation.cancel();
+        tombstones.cancelRepair();
         upstreams.reset();
         if (openCopy != null) {
             context.copies().removeWriter(partition);
@@ -599,7 +607,9 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
             probeAdoption(prefix);
         } else {
             state = State.IDLE;
-            if (isEnabled() && !appendScheduler.isCopyingDeferred()) {
+            if (isEnabled()
+                    && !appendScheduler.isCopyingDeferred()
+                    && tombstones.maySubscribe(queue, this::createSearchScope, copyEndOffset, this::continueIfIdle)) {
                 queue.subscribe(
                         feed,
                         settings.topic().origin().topicId(),

@@ -110,6 +110,14 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
 
     @Override
     public @Nullable RecordFingerprint getLastRecord() {
+        RecordFingerprint record = findLastRecord();
+        OriginPosition end = getPosition();
+        return record != null && record.isInferred() && end != null
+                ? RecordFingerprint.createUnknownBefore(end)
+                : record;
+    }
+
+    private @Nullable RecordFingerprint findLastRecord() {
         for (Iterator<Entry> iterator = entries.descendingIterator(); iterator.hasNext(); ) {
             Entry entry = iterator.next();
             if (entry instanceof Discontinuity discontinuity) {
@@ -142,9 +150,13 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
     }
 
     @Override
-    public void onBlock(RecordBlock block) {
-        if (receivedPosition != null) {
-            tombstones.checkBlock(block, receivedPosition.offset(), this);
+    public void onBlock(RecordBlock received) {
+        RecordBlock block =
+                receivedPosition == null ? received : tombstones.repairBlock(received, receivedPosition, this);
+        if (block == null) {
+            unsubscribe();
+            onEntry.run();
+            return;
         }
         receivedPosition = block.nextPosition();
         if (positionTimestampMs < 0 && !block.records().isEmpty() && !hasCaughtUp()) {

@@ -8,6 +8,7 @@ import io.sitemirror.worker.sink.fence.ProducerSession;
 import io.sitemirror.worker.sink.fence.SinkShardId;
 import io.sitemirror.worker.sink.fence.TransactionMonitor;
 import io.sitemirror.worker.sink.status.FlowCounters;
+import io.sitemirror.worker.sink.tombstone.RepairBudget;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -27,6 +28,7 @@ final class ShardWriter {
     private final SinkContext context;
     private final FenceContext fenceContext;
     private final AppendScheduler appendScheduler;
+    private final RepairBudget repairBudget;
     private final FlowCounters counters;
     private final SinkShardId shard;
     private final TransactionMonitor monitor;
@@ -38,12 +40,14 @@ final class ShardWriter {
             SinkContext context,
             FenceContext fenceContext,
             AppendScheduler appendScheduler,
+            RepairBudget repairBudget,
             FlowCounters counters,
             SinkShardId shard,
             boolean claimsFirst) {
         this.context = context;
         this.fenceContext = fenceContext;
         this.appendScheduler = appendScheduler;
+        this.repairBudget = repairBudget;
         this.counters = counters;
         this.shard = shard;
         monitor = new TransactionMonitor(fenceContext, shard.getTransactionalId());
@@ -98,7 +102,7 @@ final class ShardWriter {
             return;
         }
         PartitionWriter writer =
-                new PartitionWriter(context, appendScheduler, counters, settings, partition.partition());
+                new PartitionWriter(context, appendScheduler, repairBudget, counters, settings, partition.partition());
         if (previous != null) {
             previous.close();
             writer.inheritMisplacedBatch(previous);

@@ -12,6 +12,7 @@ import io.sitemirror.worker.sink.fence.FenceContext;
 import io.sitemirror.worker.sink.fence.SinkShardId;
 import io.sitemirror.worker.sink.status.CatchUpTracker;
 import io.sitemirror.worker.sink.status.FlowCounters;
+import io.sitemirror.worker.sink.tombstone.RepairBudget;
 import io.sitemirror.worker.status.FlowStatus;
 import io.sitemirror.worker.topic.CopyHistory;
 import io.sitemirror.worker.topic.OriginTopic;
@@ -56,6 +57,7 @@ final class SinkTask {
     private final ObservableValue<TopicCatalog> catalog;
     private final AppendScheduler appendScheduler;
     private final LongerCopyReporter longerCopies;
+    private final RepairBudget repairBudget = RepairBudget.createDefault();
     private final List<Cancellable> subscriptions;
     private volatile List<FlowStatus> status = List.of();
     private volatile @Nullable SiteAssignment statusAssignment;
@@ -148,6 +150,7 @@ final class SinkTask {
                                 context,
                                 fenceContext,
                                 appendScheduler,
+                                repairBudget,
                                 getCounters(shard.origin()),
                                 shard,
                                 claimsFirst))

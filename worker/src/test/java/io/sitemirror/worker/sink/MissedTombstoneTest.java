@@ -2,21 +2,32 @@ package io.sitemirror.worker.sink;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sitemirror.client.OriginHeader;
+import io.sitemirror.worker.feed.InferredTombstone;
+import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.status.Problem;
+import io.sitemirror.worker.testing.SimulatedLog;
 import io.sitemirror.worker.testing.TestConfigs;
 import io.sitemirror.worker.topic.CopyHistory;
 import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.header.Header;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MissedTombstoneTest extends LinkedSinkScenario {
     private static final ByteBuffer VALUE = ByteBuffer.allocate(1);
@@ -24,19 +35,22 @@ class MissedTombstoneTest extends LinkedSinkScenario {
 
     @BeforeEach
     void createCompactedTopic() {
+        target.productionSyncs = new ArrayList<>();
         createTopic(Map.of("cleanup.policy", "compact", "delete.retention.ms", "120000"));
         appendRecord(0, VALUE);
     }
 
     @ParameterizedTest
     @CsvSource({"3, true, 1", "3, false, 0", "1, true, 0"})
-    void newOwnerReportsAGapThatIsOlderThanTheTombstoneRetention(int lagMinutes, boolean compacts, int expectedCount) {
+    void newOwnerDeletesTheKeysOfAGapThatIsOlderThanTheTombstoneRetention(
+            int lagMinutes, boolean compacts, int expectedCount) {
         runSink();
         deleteKeyAndWait(lagMinutes, compacts);
 
         runSink();
 
-        assertThat(getIncidentKinds()).hasSize(expectedCount).allMatch(INCIDENT::equals);
+        assertThat(listInferredKeys()).hasSize(expectedCount).allMatch(key -> key == 0);
+        assertThat(getIncidentKinds()).isEmpty();
     }
 
     @ParameterizedTest
@@ -49,8 +63,114 @@ class MissedTombstoneTest extends LinkedSinkScenario {
 
         setPaused(false);
 
-        assertThat(copy.getRecordHistory()).hasSize(2);
-        assertThat(getIncidentKinds()).hasSize(expectedCount).allMatch(INCIDENT::equals);
+        assertThat(copy.getRecordHistory()).hasSize(2 + expectedCount);
+        assertThat(listInferredKeys()).hasSize(expectedCount);
+    }
+
+    @Test
+    void keepsTheKeysThatTheOriginHasUpdatedOrWrittenAgain() {
+        IntStream.range(1, 4).forEach(key -> appendRecord(key, VALUE));
+        runSink();
+        appendRecord(1, null);
+        appendRecord(2, null);
+        appendRecord(2, VALUE);
+        appendRecord(3, VALUE);
+        waitAndRemoveTombstones();
+
+        runSink();
+
+        assertThat(listInferredKeys()).containsExactly(1);
+        assertThat(getLiveKeys(copy)).containsExactly(0, 2, 3);
+    }
+
+    /** The offsets of the tombstones are those of a marker and of a later leader epoch. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void copyThatEndsWithAnInferredTombstoneContinuesWithoutADivergence(boolean electsLeader) {
+        appendRecord(1, VALUE);
+        runSink();
+        appendRecord(0, null);
+        if (electsLeader) {
+            origin.electLeader();
+        }
+        appendAbortedTransaction();
+        waitAndRemoveTombstones();
+        runSink();
+        assertThat(listInferredKeys()).containsExactly(0);
+
+        appendRecord(2, VALUE);
+        runSink();
+
+        assertThat(copy.getRecordHistory()).hasSize(4);
+        assertThat(getLiveKeys(copy)).containsExactly(1, 2);
+        assertThat(getIncidentKinds()).isEmpty();
+    }
+
+    /** The origin may have lost the keys before the divergence, so that the copy holds their only records. */
+    @Test
+    void keepsAndReportsTheKeysOfALostTail() {
+        appendRecord(1, VALUE);
+        runSink();
+        origin.truncate(1);
+        appendRecord(2, VALUE);
+        runSink();
+        appendRecord(2, null);
+        appendRecord(3, VALUE);
+        waitAndRemoveTombstones();
+
+        runSink();
+
+        assertThat(getLiveKeys(copy)).containsExactly(0, 1, 3);
+        assertThat(getIncidentKinds()).contains(INCIDENT);
+    }
+
+    @Test
+    void keepsAKeyThatRetentionHasRemovedAtTheOrigin() {
+        appendRecord(1, VALUE);
+        runSink();
+        appendRecord(1, null);
+        appendRecord(2, VALUE);
+        origin.deleteRecordsBefore(1);
+        waitAndRemoveTombstones();
+
+        runSink();
+
+        assertThat(getLiveKeys(copy)).containsExactly(0, 2);
+    }
+
+    /** The owner is replaced, and the origin removes further tombstones, at a random time of the repair. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+    void copyEndsWithTheKeysOfItsOrigin(int seed) {
+        Random random = new Random(seed);
+        ByteBuffer value = ByteBuffer.allocate(200);
+        Runnable appendRecords = () -> IntStream.range(0, 300)
+                .forEach(index -> appendRecord(random.nextInt(120), random.nextInt(3) == 0 ? null : value));
+        appendRecords.run();
+        runSink();
+        appendRecords.run();
+        long firstRetainedOffset = origin.getEndOffset() - 150;
+        target.advanceMillis(Duration.ofMinutes(3).toMillis());
+        compactOrigin(firstRetainedOffset);
+
+        int copiedCount = copy.getRecordHistory().size() + random.nextInt(40);
+        SinkFixture.Worker owner = target.startOwner();
+        for (int elapsedMs = 0; elapsedMs < 20_000 && copy.getRecordHistory().size() <= copiedCount; elapsedMs++) {
+            target.advanceMillis(1);
+        }
+        compactOrigin(Long.MAX_VALUE);
+        if (seed % 2 == 0) {
+            owner.task().close();
+            runSink();
+        }
+        target.advanceMillis(20_000);
+
+        assertThat(getLiveKeys(copy)).isEqualTo(getLiveKeys(origin));
+        assertThat(target.getCopiedHeaders(0))
+                .extracting(OriginHeader::offset)
+                .isSorted()
+                .doesNotHaveDuplicates();
+        assertThat(getIncidentKinds()).isEmpty();
     }
 
     @Test
@@ -74,6 +194,45 @@ class MissedTombstoneTest extends LinkedSinkScenario {
         appendRecord(1, VALUE);
         target.advanceMillis(Duration.ofMinutes(minutes).toMillis());
         origin.compact(record -> compacts && record.offset() < 2);
+    }
+
+    private void waitAndRemoveTombstones() {
+        target.advanceMillis(Duration.ofMinutes(3).toMillis());
+        compactOrigin(Long.MAX_VALUE);
+    }
+
+    /** Removes the superseded records, and the tombstones below {@code tombstoneEndOffset}. */
+    private void compactOrigin(long tombstoneEndOffset) {
+        Map<ByteBuffer, Long> lastOffsets = new HashMap<>();
+        origin.getRecordHistory().forEach(record -> lastOffsets.put(record.key(), record.offset()));
+        origin.compact(record -> record.key() != null
+                && (record.offset() < lastOffsets.get(record.key())
+                        || (record.value() == null && record.offset() < tombstoneEndOffset)));
+    }
+
+    private List<Integer> listInferredKeys() {
+        return copy.getRecordHistory().stream()
+                .filter(record -> record.headers()[0].key().equals(InferredTombstone.HEADER_KEY))
+                .map(MissedTombstoneTest::getKey)
+                .toList();
+    }
+
+    private static Set<Integer> getLiveKeys(SimulatedLog log) {
+        Set<Integer> keys = new TreeSet<>();
+        for (LogBatch batch : log.getBatches(0, Integer.MAX_VALUE)) {
+            for (LogRecord record : batch.readRecords()) {
+                if (record.value() == null) {
+                    keys.remove(getKey(record));
+                } else {
+                    keys.add(getKey(record));
+                }
+            }
+        }
+        return keys;
+    }
+
+    private static int getKey(LogRecord record) {
+        return record.key().get(record.key().position());
     }
 
     private void setPaused(boolean paused) {

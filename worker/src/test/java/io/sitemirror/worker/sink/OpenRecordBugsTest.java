@@ -31,23 +31,6 @@ class OpenRecordBugsTest extends LinkedSinkScenario {
     }
 
     @Test
-    void copyDeletesAKeyWhoseTombstoneExpiredBeforeItWasCopied() {
-        copyFirstRecord("compact");
-        appendRecord(1, null);
-        appendRecord(2, VALUE);
-        origin.compact(record -> record.timestamp() < 2);
-
-        runSink();
-
-        expectFailure(
-                "missed-tombstones",
-                "tombstone in the copy",
-                () -> assertThat(copy.getRecordHistory())
-                        .as("tombstone in the copy")
-                        .anyMatch(record -> record.value() == null));
-    }
-
-    @Test
     void reportsADeletedRecordAtAnOffsetThatARestoreReused() {
         copyFirstRecord("delete");
         origin.restoreSnapshot(0);

@@ -14,6 +14,7 @@ import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.offsetsync.PartitionRecorder;
 import io.sitemirror.worker.sink.status.FlowCounters;
 import io.sitemirror.worker.sink.status.PartitionProblems;
+import io.sitemirror.worker.sink.tombstone.RepairBudget;
 import io.sitemirror.worker.status.Problem;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
@@ -46,7 +47,8 @@ class RecordQueueTest {
                             true,
                             false,
                             StartPosition.EARLIEST,
-                            AdoptionChoice.WAIT)),
+                            AdoptionChoice.WAIT),
+                    RepairBudget.createDefault()),
             new CopyHistories(fixture.syncs.createRecorder(null), new TopicPartition(SinkFixture.COPY, 0)),
             0,
             () -> {});

@@ -55,6 +55,9 @@ public final class TopicManager implements AutoCloseable {
     /** The cost of a listing is proportional to the partition count, so large clusters are listed less often. */
     private static final long LISTED_PARTITIONS_PER_MS = 30;
 
+    /** Keeps the names within one message. */
+    private static final int MAX_UNPURGED_TOPIC_COUNT = 4_000;
+
     private final BackgroundThread reconcilerThread = new BackgroundThread("topic-reconciler");
     private final Semaphore cycleRequests = new Semaphore(0);
     private final ReconcilerContext context;
@@ -174,8 +177,10 @@ public final class TopicManager implements AutoCloseable {
                         sizes,
                         context.store().getCatalogId(),
                         exports.aclsUnreadable(),
-                        exports.unpurgedTopics().stream()
-                                .filter(topics::containsKey)
+                        // A target that runs 023d4171 would expire the other repartition topics after 7 days.
+                        topics.keySet().stream()
+                                .filter(name -> name.endsWith("-repartition"))
+                                .limit(MAX_UNPURGED_TOPIC_COUNT)
                                 .collect(Collectors.toSet()),
                         exports.denialVersions(),
                         unexportedTopics.stream()
