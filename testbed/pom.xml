@@ -38,6 +38,12 @@
     </dependency>
     <dependency>
       <groupId>io.sitemirror</groupId>
+      <artifactId>sitemirror-gateway</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.sitemirror</groupId>
       <artifactId>sitemirror-test-support</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

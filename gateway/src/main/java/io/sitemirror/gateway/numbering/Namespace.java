@@ -13,12 +13,9 @@ import org.jspecify.annotations.Nullable;
  * local {@code orders} and of its copies, such as {@code north.orders}.
  */
 public final class Namespace {
-    /** Precedes the index of an unassigned slot. No site name starts with it. */
-    private static final String FREE_SLOT_PREFIX = "_slot";
 
     private final SiteSlots slots;
     private final int localSlot;
-    private final List<String> slotNames;
 
     public Namespace(SiteSlots slots, String localSite) {
         this.slots = slots;
@@ -26,9 +23,6 @@ public final class Namespace {
         if (localSlot < 0) {
             throw new IllegalArgumentException("localSite '" + localSite + "' is not one of " + slots.sites());
         }
-        slotNames = IntStream.range(0, slots.slotCount())
-                .mapToObj(slot -> slot < slots.sites().size() ? slots.sites().get(slot) : FREE_SLOT_PREFIX + slot)
-                .toList();
     }
 
     /** Returns the ID of a virtual topic. It does not change when an origin is recreated. */
@@ -50,16 +44,18 @@ public final class Namespace {
         return !name.isEmpty() && !name.startsWith("__") && findPrefixSlot(name) < 0;
     }
 
-    /** Returns the local name of each site's origin of {@code virtualTopic}, by slot. */
+    /** Returns the local name of each site's origin of {@code virtualTopic}, by slot; none if the topic is not virtual. */
     public List<String> listLocalTopics(String virtualTopic) {
-        return IntStream.range(0, slots.sites().size())
+        return IntStream.range(0, isVirtualTopic(virtualTopic) ? slots.sites().size() : 0)
                 .mapToObj(slot -> toLocalTopic(virtualTopic, slot))
                 .toList();
     }
 
-    /** Returns the local partition, which does not exist for a placeholder, or null if the topic is not virtual. */
+    /** Returns the local partition, which need not exist. Returns null for a free slot, or if the topic is not virtual. */
     public @Nullable TopicPartition toLocal(String virtualTopic, int virtualPartition) {
-        return isVirtualTopic(virtualTopic)
+        return virtualPartition >= 0
+                        && slots.getSlot(virtualPartition) < slots.sites().size()
+                        && isVirtualTopic(virtualTopic)
                 ? new TopicPartition(
                         toLocalTopic(virtualTopic, slots.getSlot(virtualPartition)),
                         slots.getOriginPartition(virtualPartition))
@@ -90,10 +86,10 @@ public final class Namespace {
 
     private int findPrefixSlot(String name) {
         int separatorIndex = name.indexOf('.');
-        return separatorIndex < 0 ? -1 : slotNames.indexOf(name.substring(0, separatorIndex));
+        return separatorIndex < 0 ? -1 : slots.sites().indexOf(name.substring(0, separatorIndex));
     }
 
     private String toLocalTopic(String virtualTopic, int slot) {
-        return slot == localSlot ? virtualTopic : slotNames.get(slot) + "." + virtualTopic;
+        return slot == localSlot ? virtualTopic : slots.sites().get(slot) + "." + virtualTopic;
     }
 }

@@ -23,6 +23,11 @@ public record VirtualNodes(HostPort advertisedAddress, int nodesPerSite) {
         return brokerId < 0 ? -1 : 1 + slot * nodesPerSite + brokerId % nodesPerSite;
     }
 
+    /** Returns -1 for the bootstrap node. */
+    public int getSlot(int nodeId) {
+        return Math.floorDiv(nodeId - 1, nodesPerSite);
+    }
+
     /** Returns the number of node IDs, including the bootstrap node. */
     public int countNodes(int siteCount) {
         return 1 + siteCount * nodesPerSite;

@@ -7,7 +7,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
@@ -15,9 +14,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.apache.kafka.common.message.ResponseHeaderData;
 import org.apache.kafka.common.protocol.ApiKeys;
-import org.apache.kafka.common.protocol.ApiMessage;
-import org.apache.kafka.common.protocol.ByteBufferAccessor;
-import org.apache.kafka.common.requests.RequestHeader;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -146,7 +142,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         requestCount++;
         Exchange exchange;
         try {
-            Request request = parseRequest(frame.getContent().nioBuffer());
+            Request request = Request.parse(frame.getContent().nioBuffer());
             exchange = new Exchange(request, frame, currentHandler.handleRequest(request));
         } catch (RuntimeException e) {
             closeConnection(e);
@@ -155,16 +151,6 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         }
         exchanges.add(exchange);
         exchange.reply().whenComplete((reply, failure) -> advanceRequests());
-    }
-
-    private static Request parseRequest(ByteBuffer buffer) {
-        RequestHeader header = RequestHeader.parse(buffer);
-        if (!header.isApiVersionSupported()) {
-            return new Request(header, null);
-        }
-        ApiMessage body = header.apiKey().messageType.newRequest();
-        body.read(new ByteBufferAccessor(buffer), header.apiVersion());
-        return new Request(header, body);
     }
 
     private void finishExchange(Exchange exchange) {

@@ -47,8 +47,13 @@ public final class EventLoops implements AutoCloseable {
     /** Chunks of 16 MiB, so that the largest usual response is pooled. */
     private static final int CHUNK_ORDER = 11;
 
-    private static final RecvByteBufAllocator READ_SIZES =
-            new AdaptiveRecvByteBufAllocator(1 << 10, 2 << 10, 256 << 10);
+    /** A waiting request retains its read buffer, so that starts small. */
+    private static final RecvByteBufAllocator REQUEST_READ_SIZES =
+            new AdaptiveRecvByteBufAllocator(1 << 10, 1 << 10, 256 << 10);
+
+    /** A broker writes a header and its records separately. A buffer that had adapted to the header would split the records. */
+    private static final RecvByteBufAllocator RESPONSE_READ_SIZES =
+            new AdaptiveRecvByteBufAllocator(16 << 10, 16 << 10, 256 << 10);
 
     private final EventLoopGroup group;
     private final ChannelGroup clients = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
@@ -155,7 +160,10 @@ public final class EventLoops implements AutoCloseable {
             InetSocketAddress peer,
             FrameDecoder decoder,
             ChannelHandler handler) {
-        channel.config().setAllocator(allocator).setRecvByteBufAllocator(READ_SIZES);
+        channel.config()
+                .setAllocator(allocator)
+                .setRecvByteBufAllocator(
+                        handler instanceof ClientConnection ? REQUEST_READ_SIZES : RESPONSE_READ_SIZES);
         channel.config().setConnectTimeoutMillis(CONNECT_TIMEOUT_MS);
         channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
         if (tls != null) {

@@ -14,6 +14,11 @@ public final class Frame {
         this.budget = budget;
     }
 
+    /** Creates a frame that no budget counts. */
+    public Frame(ByteBuf content) {
+        this(content, null);
+    }
+
     ByteBuf getContent() {
         return content;
     }

@@ -98,7 +98,7 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
         if (frame == null) {
             boolean budgeted = frameLength >= MIN_BUDGETED_BYTES;
             if (!budgeted && input.readableBytes() >= frameLength) {
-                deliverFrame(context, new Frame(input.readRetainedSlice(frameLength), null));
+                deliverFrame(context, new Frame(input.readRetainedSlice(frameLength)));
                 return;
             }
             if (budgeted && !budget.tryReserve(frameLength)) {

@@ -22,6 +22,9 @@ public record Limits(
     /** Kafka's default for {@code sasl.server.max.receive.size}. */
     static final int MAX_UNAUTHENTICATED_REQUEST_BYTES = 512 << 10;
 
+    /** The limit for requests without records, which grow when they are parsed. It fits a commit of 200,000 partitions. */
+    static final int MAX_CONTROL_REQUEST_BYTES = 4 << 20;
+
     /** Above librdkafka's default for {@code receive.message.max.bytes}. */
     static final int MAX_RESPONSE_BYTES = 128 << 20;
 }

@@ -1,0 +1,113 @@
+package io.sitemirror.gateway.api;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.sitemirror.gateway.transport.Reply;
+import io.sitemirror.gateway.transport.Request;
+import io.sitemirror.gateway.transport.RequestHandler;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.AuthenticationException;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+
+/** Dispatches the requests of one client connection. Until the broker has accepted the client, it relays only SASL. */
+public final class ClientSession implements RequestHandler {
+    private final SessionContext context;
+    private final MetadataHandler metadata;
+    private final FetchHandler fetches;
+    private final ListOffsetsHandler offsetLists;
+    private final OffsetCommitHandler commits;
+    private final OffsetFetchHandler offsetFetches;
+    private final ClassicGroupHandler classicGroups;
+    private final ConsumerGroupHandler consumerGroups;
+    private final ProduceHandler produces;
+    private boolean authenticated;
+
+    public ClientSession(SessionContext context, boolean requiresSasl) {
+        this.context = context;
+        authenticated = !requiresSasl;
+        metadata = new MetadataHandler(context);
+        TopicAccess access = new TopicAccess(metadata);
+        fetches = new FetchHandler(context, access);
+        offsetLists = new ListOffsetsHandler(context, access);
+        commits = new OffsetCommitHandler(context, access);
+        offsetFetches = new OffsetFetchHandler(context, access);
+        classicGroups = new ClassicGroupHandler(context);
+        consumerGroups = new ConsumerGroupHandler(context);
+        produces = new ProduceHandler(context);
+    }
+
+    @Override
+    public CompletableFuture<Reply> handleRequest(Request request) {
+        ApiKeys api = request.getApi();
+        if (api == ApiKeys.API_VERSIONS) {
+            return SupportedApis.listVersions(context, request);
+        }
+        if (authenticated || api == ApiKeys.SASL_HANDSHAKE || api == ApiKeys.SASL_AUTHENTICATE) {
+            return dispatchRequest(request);
+        }
+        // Only the broker knows when a SASL exchange is complete. Until then it names no broker, and closes the
+        // connection.
+        return metadata.fetchLocalMetadata(request, List.of()).thenCompose(response -> {
+            if (response.brokers().isEmpty()) {
+                throw new AuthenticationException("The client sent " + api + " before it completed SASL");
+            }
+            authenticated = true;
+            return dispatchRequest(request);
+        });
+    }
+
+    @Override
+    public boolean isAuthenticated() {
+        return authenticated;
+    }
+
+    @Override
+    public void close() {
+        context.broker().close();
+    }
+
+    private CompletableFuture<Reply> dispatchRequest(Request request) {
+        ApiMessage body = request.body();
+        ApiException refusal = SupportedApis.findRefusal(context.role(), request);
+        if (refusal != null || body == null) {
+            return completedFuture(SupportedApis.refuseRequest(request, requireNonNull(refusal)));
+        }
+        return switch (request.getApi()) {
+            case FETCH -> fetches.fetchRecords(request, (FetchRequestData) body);
+            case PRODUCE -> produces.produceRecords(request, (ProduceRequestData) body);
+            default -> handleControlRequest(request, body).thenApply(request::createReply);
+        };
+    }
+
+    private CompletableFuture<? extends ApiMessage> handleControlRequest(Request request, ApiMessage body) {
+        return switch (request.getApi()) {
+            case METADATA -> metadata.fetchMetadata(request, (MetadataRequestData) body);
+            case FIND_COORDINATOR -> metadata.findCoordinator(request, (FindCoordinatorRequestData) body);
+            case LIST_OFFSETS -> offsetLists.listOffsets(request, (ListOffsetsRequestData) body);
+            case OFFSET_COMMIT -> commits.commitOffsets(request, (OffsetCommitRequestData) body);
+            case OFFSET_FETCH -> offsetFetches.fetchOffsets(request, (OffsetFetchRequestData) body);
+            case JOIN_GROUP -> classicGroups.joinGroup(request, (JoinGroupRequestData) body);
+            case SYNC_GROUP -> classicGroups.syncGroup(request, (SyncGroupRequestData) body);
+            case CONSUMER_GROUP_HEARTBEAT ->
+                consumerGroups.sendHeartbeat(request, (ConsumerGroupHeartbeatRequestData) body);
+            case INIT_PRODUCER_ID -> produces.initProducerId(request, (InitProducerIdRequestData) body);
+            case HEARTBEAT, LEAVE_GROUP, SASL_HANDSHAKE, SASL_AUTHENTICATE -> context.forwardRequest(request, body);
+            default -> throw new IllegalStateException("No handler exists for " + request.getApi());
+        };
+    }
+}

@@ -1,0 +1,127 @@
+package io.sitemirror.gateway.api;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.sitemirror.gateway.log.PartitionLog;
+import io.sitemirror.gateway.numbering.VirtualOffsets;
+import io.sitemirror.gateway.transport.Request;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicResponse;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.apache.kafka.common.requests.ListOffsetsResponse;
+
+/** Serves ListOffsets. The broker finds the local offset, and the gateway converts it to a position. */
+final class ListOffsetsHandler {
+    private static final int LOCAL_VERSION = 7;
+
+    private record Query(PartitionLog log, ListOffsetsPartitionResponse result) {}
+
+    private final SessionContext context;
+    private final TopicAccess access;
+
+    ListOffsetsHandler(SessionContext context, TopicAccess access) {
+        this.context = context;
+        this.access = access;
+    }
+
+    CompletableFuture<ListOffsetsResponseData> listOffsets(Request request, ListOffsetsRequestData body) {
+        return access.checkTopics(request, body.topics(), ListOffsetsTopic::name)
+                .thenCompose(errors -> sendLocalRequest(request, body, errors));
+    }
+
+    private CompletableFuture<ListOffsetsResponseData> sendLocalRequest(
+            Request request, ListOffsetsRequestData body, Map<String, Errors> topicErrors) {
+        ListOffsetsResponseData response = new ListOffsetsResponseData();
+        Map<TopicPartition, Query> queries = new HashMap<>();
+        ByTopic<String, ListOffsetsPartition> localPartitions = new ByTopic<>();
+        for (ListOffsetsTopic topic : body.topics()) {
+            ListOffsetsTopicResponse topicResult = new ListOffsetsTopicResponse().setName(topic.name());
+            response.topics().add(topicResult);
+            for (ListOffsetsPartition partition : topic.partitions()) {
+                ListOffsetsPartitionResponse result =
+                        new ListOffsetsPartitionResponse().setPartitionIndex(partition.partitionIndex());
+                topicResult.partitions().add(result);
+                PartitionLog log = context.getPartitions().findLog(topic.name(), partition.partitionIndex());
+                Errors error = topicErrors.get(topic.name());
+                if (error != null) {
+                    result.setErrorCode(error.code());
+                } else if (log == null && context.brokerId() == SessionContext.ANY_BROKER) {
+                    boolean asksForBound = partition.timestamp() == ListOffsetsRequest.EARLIEST_TIMESTAMP
+                            || partition.timestamp() == ListOffsetsRequest.LATEST_TIMESTAMP;
+                    result.setOffset(asksForBound ? VirtualOffsets.BEGINNING : ListOffsetsResponse.UNKNOWN_OFFSET);
+                } else {
+                    // The error stays unless the broker and the lookup succeed.
+                    result.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code());
+                    if (log == null) {
+                        context.getPartitions().refreshMetadata();
+                    } else if (queries.putIfAbsent(log.getPartition().topicPartition(), new Query(log, result))
+                            == null) {
+                        localPartitions.addPartition(
+                                log.getPartition().topic(),
+                                new ListOffsetsPartition()
+                                        .setPartitionIndex(log.getPartition().partition())
+                                        .setCurrentLeaderEpoch(log.getLeaderEpoch())
+                                        .setTimestamp(partition.timestamp()));
+                    }
+                }
+            }
+        }
+        if (queries.isEmpty()) {
+            return completedFuture(response);
+        }
+        ListOffsetsRequestData localRequest = new ListOffsetsRequestData()
+                .setReplicaId(ListOffsetsRequest.CONSUMER_REPLICA_ID)
+                .setIsolationLevel(body.isolationLevel())
+                .setTopics(localPartitions.listTopics((name, partitions) ->
+                        new ListOffsetsTopic().setName(name).setPartitions(partitions)));
+        return context.broker()
+                .<ListOffsetsResponseData>sendRequest(
+                        localRequest, LOCAL_VERSION, request.header().clientId())
+                .thenCompose(local -> convertOffsets(local, queries)
+                        .thenApply(unused -> response.setThrottleTimeMs(local.throttleTimeMs())));
+    }
+
+    private CompletableFuture<Void> convertOffsets(ListOffsetsResponseData local, Map<TopicPartition, Query> queries) {
+        List<CompletableFuture<?>> conversions = new ArrayList<>();
+        for (ListOffsetsTopicResponse topic : local.topics()) {
+            for (ListOffsetsPartitionResponse partition : topic.partitions()) {
+                Query query = requireNonNull(queries.get(new TopicPartition(topic.name(), partition.partitionIndex())));
+                Errors error = Errors.forCode(partition.errorCode());
+                if (error.exception() instanceof RetriableException) {
+                    context.getPartitions().refreshMetadata();
+                } else if (error != Errors.NONE || partition.offset() < 0) {
+                    query.result().setErrorCode(error.code());
+                } else {
+                    conversions.add(convertOffset(query, partition));
+                }
+            }
+        }
+        return context.awaitAll(conversions);
+    }
+
+    private CompletableFuture<?> convertOffset(Query query, ListOffsetsPartitionResponse local) {
+        return context.site().lookup().findPosition(query.log(), local.offset()).whenComplete((position, failure) -> {
+            if (failure != null) {
+                LookupFailures.reportFailure(context, query.log(), failure);
+            } else if (query.log().isValid()) {
+                query.result()
+                        .setErrorCode(Errors.NONE.code())
+                        .setOffset(position)
+                        .setTimestamp(local.timestamp());
+            }
+        });
+    }
+}

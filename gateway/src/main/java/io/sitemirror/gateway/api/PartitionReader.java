@@ -1,0 +1,77 @@
+package io.sitemirror.gateway.api;
+
+import io.sitemirror.gateway.log.FetchCursor;
+import io.sitemirror.gateway.log.LocalPosition;
+import io.sitemirror.gateway.log.PartitionLog;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** One client connection's progress in one log: first the lookup of the client's position, then its cursor. */
+final class PartitionReader {
+    private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    private final SessionContext context;
+    private final PartitionLog log;
+    private final long initialPosition;
+    private final CompletableFuture<LocalPosition> lookup;
+    private @Nullable FetchCursor cursor;
+    private boolean failed;
+    private long retryTimeNanos;
+
+    PartitionReader(SessionContext context, PartitionLog log, long position) {
+        this.context = context;
+        this.log = log;
+        initialPosition = position;
+        lookup = LookupFailures.findClientPosition(context, log, position);
+    }
+
+    PartitionLog getLog() {
+        return log;
+    }
+
+    CompletableFuture<?> getLookup() {
+        return lookup;
+    }
+
+    /** Returns whether a fetch at {@code position} of {@code currentLog} continues where this reader is. */
+    boolean isAt(PartitionLog currentLog, long position) {
+        return log == currentLog && position == (cursor == null ? initialPosition : cursor.getPosition());
+    }
+
+    /** A reader is kept during its lookup and for a while after a failure, which bounds the lookups that a client causes. */
+    boolean isBusy() {
+        return !lookup.isDone() || (failed && System.nanoTime() - retryTimeNanos < 0);
+    }
+
+    boolean hasFailed() {
+        return failed;
+    }
+
+    /** Returns whether the lookup has found that the records at the position were deleted. */
+    boolean isOutOfRange() {
+        return cursor == null
+                && lookup.isDone()
+                && !lookup.isCompletedExceptionally()
+                && lookup.join().kind() == LocalPosition.Kind.DELETED;
+    }
+
+    /** Returns null until the lookup has found a position in or beyond the log, and after a failure. */
+    @Nullable
+    FetchCursor findCursor() {
+        if (cursor == null && !failed && lookup.isDone() && !isOutOfRange()) {
+            LocalPosition local = LookupFailures.getResult(context, log, lookup);
+            if (local == null) {
+                markFailed();
+            } else {
+                cursor = new FetchCursor(log, initialPosition, local);
+            }
+        }
+        return failed ? null : cursor;
+    }
+
+    void markFailed() {
+        failed = true;
+        retryTimeNanos = System.nanoTime() + RETRY_DELAY_NANOS;
+    }
+}

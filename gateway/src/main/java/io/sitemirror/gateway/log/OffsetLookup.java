@@ -1,0 +1,21 @@
+package io.sitemirror.gateway.log;
+
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Converts between positions and local offsets. Where the two are ambiguous, as around a gap, each result is the one that
+ * passes the fewest records at any site. A result may complete on any thread, and fails instead of guessing.
+ */
+public interface OffsetLookup {
+    CompletableFuture<LocalPosition> findLocalPosition(PartitionLog log, long position);
+
+    /** Returns the position of a consumer whose next offset is {@code localOffset}, which must not exceed the log's end. */
+    CompletableFuture<Long> findPosition(PartitionLog log, long localOffset);
+
+    /**
+     * Returns the position of a committed offset, which may be from a lost tail or a deleted topic.
+     *
+     * @param localEpoch the leader epoch in the commit, or -1
+     */
+    CompletableFuture<Long> findCommittedPosition(PartitionLog log, long localOffset, int localEpoch);
+}

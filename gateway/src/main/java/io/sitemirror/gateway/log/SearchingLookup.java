@@ -1,0 +1,142 @@
+package io.sitemirror.gateway.log;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.sitemirror.gateway.numbering.VirtualOffsets;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.KafkaException;
+
+/** An {@link OffsetLookup} that answers from recently fetched ranges, and otherwise searches the log. Thread-safe. */
+public final class SearchingLookup implements OffsetLookup {
+    private record Bounds(long startOffset, long endOffset) {}
+
+    private final LogAccess access;
+
+    public SearchingLookup(LogAccess access) {
+        this.access = access;
+    }
+
+    @Override
+    public CompletableFuture<LocalPosition> findLocalPosition(PartitionLog log, long position) {
+        OffsetRange known = log.getRanges().findByPosition(position);
+        if (known != null) {
+            return completedFuture(new LocalPosition(
+                    LocalPosition.Kind.WITHIN, position - known.getShift(), known.localEpoch(), position));
+        }
+        return fetchBounds(log)
+                .thenCompose(bounds -> NeighborSearch.searchPosition(
+                                access, log, position, bounds.startOffset(), bounds.endOffset())
+                        .thenApply(neighbors -> locatePosition(log, position, bounds, neighbors)));
+    }
+
+    @Override
+    public CompletableFuture<Long> findPosition(PartitionLog log, long localOffset) {
+        OffsetRange known = log.getRanges().findByLocalOffsets(localOffset - 1, localOffset - 1);
+        return known != null
+                ? completedFuture(localOffset + known.getShift())
+                : fetchBounds(log).thenCompose(bounds -> searchLocalOffset(log, localOffset, bounds));
+    }
+
+    @Override
+    public CompletableFuture<Long> findCommittedPosition(PartitionLog log, long localOffset, int localEpoch) {
+        OffsetRange known = log.getRanges().findByLocalOffsets(localOffset - 1, localOffset - 1);
+        if (known != null && known.localEpoch() == localEpoch) {
+            return completedFuture(localOffset + known.getShift());
+        }
+        CompletableFuture<Long> epochEnd = localEpoch < 0 || localEpoch == log.getLeaderEpoch()
+                ? completedFuture(Long.MAX_VALUE)
+                : access.fetchEpochEnd(log, localEpoch);
+        return epochEnd.thenCompose(endOffset -> fetchBounds(log).thenCompose(bounds -> {
+            long offset = Math.min(localOffset, Math.max(endOffset, bounds.startOffset()));
+            // An offset that this log has not reached belongs to a deleted topic, so the group has read nothing of it.
+            return searchLocalOffset(log, offset > bounds.endOffset() ? bounds.startOffset() : offset, bounds);
+        }));
+    }
+
+    private CompletableFuture<Bounds> fetchBounds(PartitionLog log) {
+        return access.fetchStartOffset(log).thenCombine(access.fetchHighWatermark(log), Bounds::new);
+    }
+
+    private CompletableFuture<Long> searchLocalOffset(PartitionLog log, long localOffset, Bounds bounds) {
+        if (localOffset > bounds.endOffset()) {
+            throw new KafkaException(
+                    "Offset " + localOffset + " is beyond the end " + bounds.endOffset() + " of " + log);
+        }
+        return NeighborSearch.searchLocalOffset(access, log, localOffset, bounds.startOffset())
+                .thenCompose(neighbors -> {
+                    OffsetRange previous = neighbors.previous();
+                    if (previous != null) {
+                        if (log.isCopy() && neighbors.failure() == null && previous.getLocalEnd() < localOffset) {
+                            // A commit of this position must not go back before the markers: workers take that for a
+                            // rewind.
+                            log.getRanges()
+                                    .addRange(new OffsetRange(
+                                            localOffset, previous.getVirtualEnd(), 0, log.getLeaderEpoch()));
+                        }
+                        return completedFuture(previous.getVirtualEnd());
+                    }
+                    // An offset below the log start stays below it, so that its fetch is out of range.
+                    long deletedCount = Math.max(0, bounds.startOffset() - localOffset);
+                    return findStartPosition(log, localOffset, bounds)
+                            .thenApply(start -> Math.max(Math.min(start, 1), start - deletedCount));
+                });
+    }
+
+    /** No record with a virtual offset is below {@code localOffset}. */
+    private CompletableFuture<Long> findStartPosition(PartitionLog log, long localOffset, Bounds bounds) {
+        return NeighborSearch.searchPosition(
+                        access, log, VirtualOffsets.BEGINNING, bounds.startOffset(), bounds.endOffset())
+                .thenApply(neighbors -> {
+                    OffsetRange first = neighbors.next();
+                    if (neighbors.failure() != null && (first == null || first.localOffset() > localOffset)) {
+                        throw neighbors.failure();
+                    }
+                    if (first != null) {
+                        return first.virtualOffset();
+                    }
+                    return log.isCopy() ? VirtualOffsets.BEGINNING : encodeOriginEnd(log, bounds);
+                });
+    }
+
+    private static LocalPosition locatePosition(
+            PartitionLog log, long position, Bounds bounds, NeighborSearch.Neighbors neighbors) {
+        OffsetRange previous = neighbors.previous();
+        OffsetRange next = neighbors.next();
+        long previousEnd = previous == null ? VirtualOffsets.BEGINNING : previous.getVirtualEnd();
+        long nextOffset = next != null
+                ? next.virtualOffset()
+                : log.isCopy() ? previousEnd : Math.max(previousEnd, encodeOriginEnd(log, bounds));
+        long offset = previous != null
+                ? previous.getLocalEnd()
+                : next != null && position == nextOffset ? next.localOffset() : bounds.startOffset();
+        int epoch = previous != null ? previous.localEpoch() : next != null ? next.localEpoch() : log.getLeaderEpoch();
+        if (position > nextOffset) {
+            return neighbors.failure() == null && bounds.endOffset() > offset
+                    ? new LocalPosition(
+                            LocalPosition.Kind.BEYOND, bounds.endOffset(), log.getLeaderEpoch(), previousEnd)
+                    : new LocalPosition(LocalPosition.Kind.BEYOND, offset, epoch, previousEnd);
+        }
+        if (neighbors.failure() != null && (previous == null || position > previousEnd) && position != nextOffset) {
+            // Once the passed batches have virtual offsets, they can be below the position.
+            return new LocalPosition(LocalPosition.Kind.WITHIN, offset, epoch, previousEnd);
+        }
+        if (previous == null && bounds.startOffset() > 0 && hasDeletedOffsets(position, nextOffset)) {
+            return new LocalPosition(LocalPosition.Kind.DELETED, offset, epoch, position);
+        }
+        log.getRanges().addRange(new OffsetRange(offset, position, 0, epoch));
+        return new LocalPosition(LocalPosition.Kind.WITHIN, offset, epoch, position);
+    }
+
+    /** Returns false if only leader changes separate {@code position} from the log's first virtual offset. */
+    private static boolean hasDeletedOffsets(long position, long firstOffset) {
+        return position != VirtualOffsets.BEGINNING
+                && (VirtualOffsets.getIncarnation(position) != VirtualOffsets.getIncarnation(firstOffset)
+                        || VirtualOffsets.estimateDistance(position, firstOffset) != 0);
+    }
+
+    /** Returns the virtual offset of an origin's next record, unless its leader changes first. */
+    private static long encodeOriginEnd(PartitionLog log, Bounds bounds) {
+        return log.encodeOffset(
+                bounds.endOffset(), log.getPartition().topicId(), log.getLeaderEpoch(), bounds.endOffset());
+    }
+}

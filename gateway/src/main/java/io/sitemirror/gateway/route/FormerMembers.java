@@ -1,0 +1,81 @@
+package io.sitemirror.gateway.route;
+
+import io.sitemirror.worker.kafka.KafkaClients;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.GroupListing;
+import org.apache.kafka.clients.admin.ListGroupsOptions;
+import org.apache.kafka.clients.admin.MemberDescription;
+import org.apache.kafka.clients.admin.RemoveMembersFromConsumerGroupOptions;
+import org.apache.kafka.common.GroupState;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.KafkaFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps group members from outliving their generation. A site that served a route earlier still lists the members of that
+ * time, and their groups would wait for their sessions to expire.
+ */
+public final class FormerMembers {
+    private static final Logger LOG = LoggerFactory.getLogger(FormerMembers.class);
+    private static final String TAG_PREFIX = "@sitemirror-route-";
+
+    private FormerMembers() {}
+
+    /** Returns the client ID under which a client joins a group, by which its member is recognized later. */
+    public static String tagClientId(String clientId, Route route) {
+        return clientId + TAG_PREFIX + route.name();
+    }
+
+    /**
+     * Removes the members of each group at the route's new site that has only members of that route. A member that is
+     * still running rejoins. A failure is logged, because it only delays the group.
+     */
+    static void removeMembers(KafkaClients clients, Route route) throws ExecutionException, InterruptedException {
+        try (Admin admin = clients.createAdmin("switch")) {
+            List<String> groupIds = admin.listGroups(ListGroupsOptions.forConsumerGroups()).valid().get().stream()
+                    .filter(group -> group.groupState().orElse(GroupState.UNKNOWN) != GroupState.EMPTY)
+                    .map(GroupListing::groupId)
+                    .toList();
+            Map<String, KafkaFuture<Void>> removals = new HashMap<>();
+            for (var entry :
+                    admin.describeConsumerGroups(groupIds).describedGroups().entrySet()) {
+                try {
+                    Collection<MemberDescription> members =
+                            entry.getValue().get().members();
+                    if (!members.isEmpty()
+                            && members.stream()
+                                    .allMatch(member -> member.clientId().endsWith(tagClientId("", route)))) {
+                        removals.put(
+                                entry.getKey(),
+                                admin.removeMembersFromConsumerGroup(
+                                                entry.getKey(), new RemoveMembersFromConsumerGroupOptions())
+                                        .all());
+                    }
+                } catch (ExecutionException | KafkaException e) {
+                    logFailure(entry.getKey(), route, e);
+                }
+            }
+            for (var removal : removals.entrySet()) {
+                try {
+                    removal.getValue().get();
+                } catch (ExecutionException e) {
+                    logFailure(removal.getKey(), route, e);
+                }
+            }
+        }
+    }
+
+    private static void logFailure(String groupId, Route route, Exception failure) {
+        LOG.warn(
+                "Group '{}' may wait for its former members at {}: {}",
+                groupId,
+                route.activeSite(),
+                failure.toString());
+    }
+}

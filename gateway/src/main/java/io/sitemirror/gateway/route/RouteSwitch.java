@@ -1,0 +1,126 @@
+package io.sitemirror.gateway.route;
+
+import static java.util.Objects.requireNonNull;
+
+import io.sitemirror.gateway.numbering.SiteSlots;
+import io.sitemirror.worker.config.MirrorConfig;
+import io.sitemirror.worker.kafka.KafkaClients;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.CreateTopicsOptions;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerConfig;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.TopicExistsException;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** An operator's decision to serve a route from another site. */
+public final class RouteSwitch {
+    private static final Logger LOG = LoggerFactory.getLogger(RouteSwitch.class);
+    private static final Duration REQUIRED_SITE_TIMEOUT = Duration.ofSeconds(20);
+    /** A dark site delays a switch by this much. */
+    private static final Duration OPTIONAL_SITE_TIMEOUT = Duration.ofSeconds(1);
+
+    private final Map<String, KafkaClients> clientsBySite;
+
+    /** {@code clientsBySite} has all configured sites, in the order in which new ones get their slots. */
+    public RouteSwitch(Map<String, KafkaClients> clientsBySite) {
+        this.clientsBySite = clientsBySite;
+    }
+
+    /**
+     * Stores the next generation at {@code targetSite} and at every other reachable site, and returns it.
+     *
+     * @param slotCount applies only if the route does not exist
+     * @throws IOException if the target is unreachable, or another site is and the numbering would change
+     */
+    public Route switchRoute(String name, String targetSite, int slotCount) throws IOException, InterruptedException {
+        List<String> sites = List.copyOf(clientsBySite.keySet());
+        Route route = new Route(name, 1, MirrorConfig.findSite(targetSite, sites), new SiteSlots(slotCount, sites));
+        List<String> reachableSites;
+        try (RouteWatcher watcher = new RouteWatcher(name, clientsBySite, unused -> {})) {
+            long deadlineNanos = System.nanoTime() + REQUIRED_SITE_TIMEOUT.toNanos();
+            while (true) {
+                reachableSites = watcher.awaitSites(OPTIONAL_SITE_TIMEOUT);
+                Route latest = watcher.getLatestRoute();
+                if (latest != null) {
+                    route = new Route(
+                            name,
+                            latest.generation() + 1,
+                            route.activeSite(),
+                            latest.slots().addSites(sites));
+                }
+                // An unreachable site could hold another numbering.
+                boolean renumbers = latest == null || !latest.slots().equals(route.slots());
+                List<String> requiredSites = renumbers ? sites : List.of(route.activeSite());
+                if (reachableSites.containsAll(requiredSites)) {
+                    break;
+                }
+                if (System.nanoTime() - deadlineNanos > 0) {
+                    throw new IOException("%s route '%s' needs the brokers of %s, but only those of %s answer"
+                            .formatted(
+                                    renumbers ? "Assigning the slots of" : "Switching",
+                                    name,
+                                    requiredSites,
+                                    reachableSites));
+                }
+            }
+        }
+        storeAtSites(route, reachableSites);
+        return route;
+    }
+
+    private void storeAtSites(Route route, List<String> reachableSites) throws IOException, InterruptedException {
+        try {
+            FormerMembers.removeMembers(getClients(route.activeSite()), route);
+            storeRoute(route.activeSite(), route);
+        } catch (ExecutionException | KafkaException e) {
+            throw new IOException("Cannot switch route '" + route.name() + "' to " + route.activeSite() + ": " + e, e);
+        }
+        for (String site : reachableSites) {
+            try {
+                if (!site.equals(route.activeSite())) {
+                    storeRoute(site, route);
+                }
+            } catch (ExecutionException | KafkaException e) {
+                LOG.warn("Site {} has not stored {}: {}", site, route, e.toString());
+            }
+        }
+    }
+
+    private void storeRoute(String site, Route route) throws ExecutionException, InterruptedException {
+        KafkaClients clients = getClients(site);
+        int timeoutMs = (int) REQUIRED_SITE_TIMEOUT.toMillis();
+        try (Admin admin = clients.createAdmin("switch")) {
+            NewTopic topic = new NewTopic(Route.TOPIC, Optional.of(1), Optional.empty())
+                    .configs(Map.of("cleanup.policy", "compact", "flush.messages", "1"));
+            admin.createTopics(List.of(topic), new CreateTopicsOptions().timeoutMs(timeoutMs))
+                    .all()
+                    .get();
+        } catch (ExecutionException e) {
+            if (!(e.getCause() instanceof TopicExistsException)) {
+                throw e;
+            }
+        }
+        Map<String, Object> properties = clients.createProperties("switch");
+        properties.put(ProducerConfig.ACKS_CONFIG, "all");
+        properties.put(ProducerConfig.ENABLE_IDEMPOTENCE_CONFIG, false);
+        try (KafkaProducer<byte[], byte[]> producer = clients.createProducer(properties, new ByteArraySerializer())) {
+            producer.send(new ProducerRecord<>(Route.TOPIC, 0, route.encodeKey(), route.encodeValue()))
+                    .get();
+        }
+    }
+
+    private KafkaClients getClients(String site) {
+        return requireNonNull(clientsBySite.get(site));
+    }
+}

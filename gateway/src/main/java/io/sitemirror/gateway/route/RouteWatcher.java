@@ -1,0 +1,73 @@
+package io.sitemirror.gateway.route;
+
+import io.sitemirror.gateway.site.TopicTail;
+import io.sitemirror.worker.kafka.KafkaClients;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Follows a route at every site. It needs no quorum: with only its active site reachable, a gateway keeps serving. */
+public final class RouteWatcher implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(RouteWatcher.class);
+
+    private final Map<String, TopicTail> tails = new LinkedHashMap<>();
+    private final String name;
+    private final Consumer<Route> listener;
+    private @Nullable Route latestRoute;
+    private @Nullable Route reportedRoute;
+
+    /** {@code listener} receives each later generation, on any thread but one at a time. */
+    public RouteWatcher(String name, Map<String, KafkaClients> clientsBySite, Consumer<Route> listener) {
+        this.name = name;
+        this.listener = listener;
+        clientsBySite.forEach((site, clients) ->
+                tails.put(site, new TopicTail(clients, site, Route.TOPIC, this::applyRecord, this::reportRoute)));
+    }
+
+    /** Waits until every site has been read to its end, at most for {@code timeout}, and returns those that have. */
+    List<String> awaitSites(Duration timeout) {
+        TopicTail.awaitLoaded(tails.values())
+                .completeOnTimeout(null, timeout.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
+        return tails.entrySet().stream()
+                .filter(entry -> entry.getValue().getLoaded().isDone())
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    synchronized @Nullable Route getLatestRoute() {
+        return latestRoute;
+    }
+
+    @Override
+    public void close() {
+        tails.values().forEach(TopicTail::close);
+    }
+
+    private synchronized void applyRecord(ConsumerRecord<byte[], byte[]> record) {
+        Route route = Route.decodeRecord(name, record.key(), record.value());
+        if (route == null || !route.supersedes(latestRoute)) {
+            return;
+        }
+        if (latestRoute != null && !route.slots().isExtensionOf(latestRoute.slots())) {
+            LOG.error("Ignoring {}, because it would renumber the partitions of {}", route, latestRoute);
+            return;
+        }
+        latestRoute = route;
+    }
+
+    /** Runs after a site's records, so that a starting gateway does not follow each earlier generation in turn. */
+    private synchronized void reportRoute() {
+        if (latestRoute != null && !latestRoute.equals(reportedRoute)) {
+            reportedRoute = latestRoute;
+            listener.accept(latestRoute);
+        }
+    }
+}

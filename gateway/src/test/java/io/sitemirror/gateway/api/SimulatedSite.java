@@ -1,0 +1,320 @@
+package io.sitemirror.gateway.api;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.util.concurrent.DefaultEventExecutor;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.sitemirror.client.ClampedPosition;
+import io.sitemirror.gateway.log.LogAccess;
+import io.sitemirror.gateway.log.PartitionLog;
+import io.sitemirror.gateway.log.SearchingLookup;
+import io.sitemirror.gateway.numbering.Namespace;
+import io.sitemirror.gateway.numbering.SiteSlots;
+import io.sitemirror.gateway.numbering.VirtualNodes;
+import io.sitemirror.gateway.route.Route;
+import io.sitemirror.gateway.site.GroupPositions;
+import io.sitemirror.gateway.site.PartitionDirectory;
+import io.sitemirror.gateway.site.SiteContext;
+import io.sitemirror.gateway.testing.SimulatedLog;
+import io.sitemirror.gateway.transport.BrokerChannel;
+import io.sitemirror.gateway.transport.Frame;
+import io.sitemirror.gateway.transport.Request;
+import io.sitemirror.worker.config.HostPort;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.ApiMessageType;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicResponse;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResponsePartition;
+import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResponseTopic;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopic;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartition;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseTopic;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.protocol.MessageUtil;
+import org.apache.kafka.common.requests.ApiVersionsResponse;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.requests.RequestUtils;
+
+/** East, with one broker, one origin partition of {@code orders} and one copy of North's. All calls are on one thread. */
+final class SimulatedSite implements BrokerChannel, GroupPositions, LogAccess {
+    static final int BROKER_ID = 5;
+    static final int COPY_PARTITION = 0;
+    static final int ORIGIN_PARTITION = 1;
+    static final TopicPartition LOCAL_COPY = new TopicPartition("north.orders", 0);
+    static final Route ROUTE = new Route("default", 3, "east", new SiteSlots(7, List.of("north", "east", "harbor")));
+
+    private static final ScheduledExecutorService EXECUTOR =
+            new DefaultEventExecutor(new DefaultThreadFactory("session", true));
+
+    final SimulatedLog origin = new SimulatedLog(false);
+    final SimulatedLog copy = new SimulatedLog(true);
+    final Map<TopicPartition, OffsetCommitRequestPartition> commits = new HashMap<>();
+    final Set<String> deniedTopics = new HashSet<>();
+    final List<ApiMessage> requests = new ArrayList<>();
+    final List<ByteBuf> responseBuffers = new ArrayList<>();
+    Supplier<CompletableFuture<GroupView>> groupViews = () -> completedFuture(new GroupView(false, Set.of(), Set.of()));
+    ClampedPosition clampedPosition;
+    Errors fetchError = Errors.NONE;
+    boolean authenticated = true;
+
+    private final Namespace namespace = new Namespace(ROUTE.slots(), "east");
+    private final Map<String, Uuid> topicIds =
+            Map.of("orders", SimulatedLog.getTopicId(0), "north.orders", new Uuid(5, 5));
+    private final PartitionDirectory partitions =
+            new PartitionDirectory(namespace, partition -> getLog(partition.topic()), () -> completedFuture(null));
+
+    SimulatedSite() {
+        partitions.applyMetadata(describeTopics(new MetadataRequestData().setTopics(null)));
+    }
+
+    MemberMetadata createMemberMetadata() {
+        return new MemberMetadata(namespace, partitions);
+    }
+
+    ClientSession openSession(ListenerRole role, int brokerId) {
+        SiteContext site = new SiteContext(namespace, partitions, new SearchingLookup(this), this);
+        AdvertisedNodes nodes = new AdvertisedNodes(new VirtualNodes(new HostPort("gateway", 9_000), 10));
+        return new ClientSession(new SessionContext(ROUTE, site, role, nodes, brokerId, this), true);
+    }
+
+    /** Passes the request and the response through their encodings. */
+    @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"}) // The API determines the response type.
+    static <T extends ApiMessage> T callSession(ClientSession session, ApiMessage request, int version)
+            throws Exception {
+        return (T) callSession(session, encodeRequest(request, version));
+    }
+
+    static ApiMessage callSession(ClientSession session, ByteBuffer frame)
+            throws ExecutionException, InterruptedException, TimeoutException {
+        return CompletableFuture.supplyAsync(() -> session.handleRequest(Request.parse(frame)), EXECUTOR)
+                .thenCompose(reply -> reply)
+                .thenApply(reply -> {
+                    if (reply.source() != null) {
+                        reply.source().release();
+                    }
+                    return reply.body() == null
+                            ? null
+                            : copyMessage(reply.body(), reply.version(), ApiMessageType::newResponse);
+                })
+                .get(40, TimeUnit.SECONDS);
+    }
+
+    static ByteBuffer encodeRequest(ApiMessage request, int version) {
+        RequestHeader header = new RequestHeader(ApiKeys.forId(request.apiKey()), (short) version, "test", 1);
+        return RequestUtils.serialize(header.data(), header.headerVersion(), request, (short) version);
+    }
+
+    @Override
+    @SuppressWarnings("unchecked")
+    public <T extends ApiMessage> CompletableFuture<Response<T>> sendRetainedRequest(
+            ApiMessage request, int version, String clientId) {
+        ApiMessage received = copyMessage(request, (short) version, ApiMessageType::newRequest);
+        requests.add(received);
+        T response = (T) copyMessage(answerRequest(received), (short) version, ApiMessageType::newResponse);
+        ByteBuf buffer = Unpooled.buffer(1);
+        responseBuffers.add(buffer);
+        return completedFuture(new Response<>(response, new Frame(buffer)));
+    }
+
+    @Override
+    public CompletableFuture<Void> sendOneWayRequest(ApiMessage request, int version, String clientId) {
+        requests.add(request);
+        return completedFuture(null);
+    }
+
+    @Override
+    public ScheduledExecutorService getExecutor() {
+        return EXECUTOR;
+    }
+
+    @Override
+    public void close() {}
+
+    @Override
+    public CompletableFuture<GroupView> fetchGroup(String groupId) {
+        return groupViews.get();
+    }
+
+    @Override
+    public ClampedPosition findClampedPosition(String groupId, TopicPartition partition) {
+        return partition.equals(LOCAL_COPY) ? clampedPosition : null;
+    }
+
+    @Override
+    public CompletableFuture<Long> fetchStartOffset(PartitionLog log) {
+        return getLog(log.getPartition().topic()).fetchStartOffset(log);
+    }
+
+    @Override
+    public CompletableFuture<Long> fetchHighWatermark(PartitionLog log) {
+        return getLog(log.getPartition().topic()).fetchHighWatermark(log);
+    }
+
+    @Override
+    public CompletableFuture<Long> fetchEpochEnd(PartitionLog log, int leaderEpoch) {
+        return getLog(log.getPartition().topic()).fetchEpochEnd(log, leaderEpoch);
+    }
+
+    @Override
+    public CompletableFuture<ByteBuffer> readBatches(PartitionLog log, long offset) {
+        return getLog(log.getPartition().topic()).readBatches(log, offset);
+    }
+
+    private SimulatedLog getLog(String topic) {
+        return topic.equals("orders") ? origin : copy;
+    }
+
+    private static ApiMessage copyMessage(
+            ApiMessage message, short version, Function<ApiMessageType, ApiMessage> factory) {
+        ApiMessage result = factory.apply(ApiMessageType.fromApiKey(message.apiKey()));
+        result.read(MessageUtil.toByteBufferAccessor(message, version), version);
+        return result;
+    }
+
+    private ApiMessage answerRequest(ApiMessage request) {
+        return switch (ApiKeys.forId(request.apiKey())) {
+            case METADATA -> authenticated ? describeTopics((MetadataRequestData) request) : new MetadataResponseData();
+            case FETCH -> fetchRecords((FetchRequestData) request);
+            case LIST_OFFSETS -> listOffsets((ListOffsetsRequestData) request);
+            case OFFSET_COMMIT -> commitOffsets((OffsetCommitRequestData) request);
+            case OFFSET_FETCH -> fetchOffsets((OffsetFetchRequestData) request);
+            case FIND_COORDINATOR ->
+                new FindCoordinatorResponseData().setNodeId(BROKER_ID).setHost("broker");
+            case CONSUMER_GROUP_HEARTBEAT ->
+                new ConsumerGroupHeartbeatResponseData().setErrorCode(Errors.GROUP_ID_NOT_FOUND.code());
+            case INIT_PRODUCER_ID -> new InitProducerIdResponseData().setProducerId(9);
+            case API_VERSIONS ->
+                new ApiVersionsResponseData()
+                        .setApiKeys(ApiVersionsResponse.collectApis(
+                                ApiMessageType.ListenerType.BROKER, ApiKeys.clientApis(), false));
+            default -> ApiMessageType.fromApiKey(request.apiKey()).newResponse();
+        };
+    }
+
+    private MetadataResponseData describeTopics(MetadataRequestData request) {
+        MetadataResponseData response = new MetadataResponseData().setClusterId("east");
+        response.brokers()
+                .add(new MetadataResponseBroker()
+                        .setNodeId(BROKER_ID)
+                        .setHost("broker")
+                        .setPort(1));
+        for (String name : request.topics() == null
+                ? topicIds.keySet()
+                : request.topics().stream().map(MetadataRequestTopic::name).toList()) {
+            MetadataResponseTopic topic = new MetadataResponseTopic().setName(name);
+            if (deniedTopics.contains(name)) {
+                topic.setErrorCode(Errors.TOPIC_AUTHORIZATION_FAILED.code());
+            } else if (topicIds.containsKey(name)) {
+                topic.setTopicId(topicIds.get(name))
+                        .partitions()
+                        .add(new MetadataResponsePartition()
+                                .setLeaderId(BROKER_ID)
+                                .setLeaderEpoch(0));
+            } else {
+                topic.setErrorCode(Errors.UNKNOWN_TOPIC_OR_PARTITION.code());
+            }
+            response.topics().add(topic);
+        }
+        return response;
+    }
+
+    private FetchResponseData fetchRecords(FetchRequestData request) {
+        FetchResponseData response = new FetchResponseData();
+        for (FetchTopic topic : request.topics()) {
+            SimulatedLog log = topic.topicId().equals(topicIds.get("orders")) ? origin : copy;
+            PartitionData result = fetchError == Errors.NONE
+                    ? log.fetchPartition(topic.partitions().get(0).fetchOffset())
+                    : new PartitionData().setErrorCode(fetchError.code());
+            response.responses()
+                    .add(new FetchableTopicResponse()
+                            .setTopicId(topic.topicId())
+                            .setPartitions(List.of(result)));
+        }
+        return response;
+    }
+
+    private ListOffsetsResponseData listOffsets(ListOffsetsRequestData request) {
+        return new ListOffsetsResponseData()
+                .setTopics(request.topics().stream()
+                        .map(topic -> new ListOffsetsTopicResponse()
+                                .setName(topic.name())
+                                .setPartitions(List.of(new ListOffsetsPartitionResponse()
+                                        .setOffset(getLog(topic.name()).getEndOffset()))))
+                        .toList());
+    }
+
+    private OffsetCommitResponseData commitOffsets(OffsetCommitRequestData request) {
+        OffsetCommitResponseData response = new OffsetCommitResponseData();
+        for (OffsetCommitRequestTopic topic : request.topics()) {
+            commits.put(new TopicPartition(topic.name(), 0), topic.partitions().get(0));
+            response.topics()
+                    .add(new OffsetCommitResponseTopic()
+                            .setName(topic.name())
+                            .setPartitions(List.of(new OffsetCommitResponsePartition())));
+        }
+        return response;
+    }
+
+    private OffsetFetchResponseData fetchOffsets(OffsetFetchRequestData request) {
+        OffsetFetchResponseData response = new OffsetFetchResponseData();
+        for (OffsetFetchRequestTopic topic :
+                Objects.requireNonNullElse(request.topics(), List.<OffsetFetchRequestTopic>of())) {
+            OffsetFetchResponseTopic result = new OffsetFetchResponseTopic().setName(topic.name());
+            for (int index : topic.partitionIndexes()) {
+                OffsetCommitRequestPartition commit = commits.getOrDefault(
+                        new TopicPartition(topic.name(), index),
+                        new OffsetCommitRequestPartition().setCommittedOffset(-1));
+                result.partitions()
+                        .add(new OffsetFetchResponsePartition()
+                                .setPartitionIndex(index)
+                                .setCommittedOffset(commit.committedOffset())
+                                .setCommittedLeaderEpoch(commit.committedLeaderEpoch()));
+            }
+            response.topics().add(result);
+        }
+        return response;
+    }
+}

@@ -1,0 +1,184 @@
+package io.sitemirror.gateway.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sitemirror.client.OriginHeader;
+import io.sitemirror.gateway.numbering.VirtualOffsets;
+import io.sitemirror.gateway.testing.SimulatedLog;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.record.internal.CompressionType;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.Utils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FetchCursorTest {
+    @Property(tries = 300)
+    void consumerReceivesEachRecordFromItsPositionOnce(@ForAll long seed) {
+        Random random = new Random(seed);
+        SimulatedLog simulated = RandomLogs.createLog(random);
+        long startPosition = RandomLogs.selectPosition(random, simulated);
+        FetchCursor cursor = openCursor(simulated, startPosition);
+        List<Long> offsets = new ArrayList<>();
+        for (int count = 0; count < 200 && cursor.getLocalOffset() < simulated.getEndOffset(); count++) {
+            offsets.addAll(fetchOffsets(simulated, cursor));
+            // As after a reconnection to another gateway.
+            cursor = random.nextInt(5) == 0 ? openCursor(simulated, cursor.getPosition()) : cursor;
+        }
+        List<Long> expectedOffsets = simulated.listEntries().stream()
+                .map(SimulatedLog.Entry::virtualOffset)
+                .filter(offset -> offset >= startPosition)
+                .toList();
+        assertThat(offsets).isEqualTo(expectedOffsets);
+    }
+
+    @Test
+    void positionBeyondTheCopyWaitsForItsRecord() {
+        SimulatedLog simulated = new SimulatedLog(true);
+        FetchCursor cursor = openCursor(simulated, 13);
+        simulated.appendCopies(0, 0, 10);
+        assertThat(fetchOffsets(simulated, cursor)).isEmpty();
+        simulated.appendCopies(0, 10, 5);
+        assertThat(fetchOffsets(simulated, cursor)).containsExactly(13L, 14L);
+    }
+
+    @Test
+    void patchesConsecutiveBatchesInPlace() {
+        SimulatedLog simulated = new SimulatedLog(true);
+        simulated.setReadBytes(10_000);
+        FetchCursor cursor = openCursor(simulated, 0);
+        simulated.appendMarker(SimulatedLog.SINK_PRODUCER_ID);
+        simulated.appendCopies(0, 100, 5);
+        simulated.appendCopies(0, 107, 5);
+        PartitionData local = simulated.fetchPartition(0);
+        PartitionData result = new PartitionData();
+        cursor.rewritePartition(local, result);
+        assertThat(((MemoryRecords) result.records()).buffer().array())
+                .isSameAs(((MemoryRecords) local.records()).buffer().array());
+        assertThat(result.highWatermark()).isEqualTo(112);
+    }
+
+    @Test
+    void stopsAtOffsetsThatAnOriginHasReused() {
+        SimulatedLog simulated = new SimulatedLog(true);
+        simulated.setReadBytes(10_000);
+        FetchCursor cursor = openCursor(simulated, 0);
+        simulated.appendCopies(0, 0, 3);
+        simulated.appendCopies(0, 1, 5);
+        assertThat(fetchOffsets(simulated, cursor)).containsExactly(0L, 1L, 2L);
+        assertThatThrownBy(() -> fetchOffsets(simulated, cursor))
+                .hasMessageContaining("Offset 3 of north.orders-0")
+                .hasMessageContaining("below");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-1, 99})
+    void stopsAtAForwardedHeader(long producerId) {
+        SimulatedLog simulated = new SimulatedLog(true);
+        FetchCursor cursor = openCursor(simulated, 0);
+        simulated.appendCopies(
+                CompressionType.NONE, producerId, List.of(new OriginHeader(SimulatedLog.getTopicId(0), 0, 5_000)));
+        assertThatThrownBy(() -> fetchOffsets(simulated, cursor)).hasMessageContaining("producer ID " + producerId);
+    }
+
+    @Test
+    void trustsAProducerAfterItsMarker() {
+        SimulatedLog simulated = new SimulatedLog(true);
+        FetchCursor cursor = openCursor(simulated, 0);
+        simulated.appendMarker(99);
+        simulated.appendCopies(CompressionType.NONE, 99, List.of(new OriginHeader(SimulatedLog.getTopicId(0), 0, 5)));
+        assertThat(fetchOffsets(simulated, cursor)).containsExactly(5L);
+    }
+
+    @Test
+    void stopsAtAnUnknownIncarnation() {
+        SimulatedLog simulated = new SimulatedLog(true);
+        FetchCursor cursor = openCursor(simulated, 0);
+        simulated.appendCopies(
+                CompressionType.NONE, SimulatedLog.SINK_PRODUCER_ID, List.of(new OriginHeader(new Uuid(2, 0), 0, 0)));
+        assertThatThrownBy(() -> fetchOffsets(simulated, cursor)).hasMessageContaining("no incarnation");
+    }
+
+    @Property(tries = 300)
+    void corruptCopyIsNeverGivenAValidChecksum(@ForAll long seed) {
+        Random random = new Random(seed);
+        SimulatedLog simulated = new SimulatedLog(true);
+        FetchCursor cursor = openCursor(simulated, 0);
+        simulated.appendCopies(
+                CompressionType.NONE,
+                SimulatedLog.SINK_PRODUCER_ID,
+                List.of(
+                        new OriginHeader(SimulatedLog.getTopicId(0), 0, 0),
+                        new OriginHeader(SimulatedLog.getTopicId(0), 0, 5)));
+        PartitionData local = simulated.fetchPartition(0);
+        ByteBuffer bytes = ((MemoryRecords) local.records()).buffer();
+        int index = random.nextInt(RecordBatches.HEADER_BYTES, bytes.limit());
+        bytes.put(index, (byte) (bytes.get(index) + random.nextInt(1, 256)));
+        assertThatThrownBy(() -> cursor.rewritePartition(local, new PartitionData()))
+                .hasMessageContaining("checksum");
+    }
+
+    @Test
+    void abortedTransactionsStartAtTheirVirtualOffsets() {
+        SimulatedLog simulated = new SimulatedLog(false);
+        simulated.setReadBytes(10_000);
+        simulated.appendRecords(4);
+        simulated.appendRecords(4);
+        simulated.electLeader();
+        simulated.appendRecords(4);
+        PartitionData local = simulated
+                .fetchPartition(4)
+                .setAbortedTransactions(
+                        List.of(createTransaction(2, 8), createTransaction(3, 12), createTransaction(1, 0)));
+        PartitionData result = new PartitionData();
+        openCursor(simulated, 4).rewritePartition(local, result);
+        assertThat(result.abortedTransactions())
+                .containsExactly(createTransaction(1, 4), createTransaction(2, VirtualOffsets.encodeOffset(0, 1, 8)));
+    }
+
+    private static AbortedTransaction createTransaction(long producerId, long firstOffset) {
+        return new AbortedTransaction().setProducerId(producerId).setFirstOffset(firstOffset);
+    }
+
+    private static FetchCursor openCursor(SimulatedLog simulated, long position) {
+        PartitionLog log = simulated.openLog();
+        return new FetchCursor(
+                log,
+                position,
+                new SearchingLookup(simulated).findLocalPosition(log, position).join());
+    }
+
+    /** Reads one response with Kafka's decoder, as a consumer does. */
+    private static List<Long> fetchOffsets(SimulatedLog simulated, FetchCursor cursor) {
+        long position = cursor.getPosition();
+        PartitionData result = new PartitionData();
+        cursor.rewritePartition(simulated.fetchPartition(cursor.getLocalOffset()), result);
+        List<Long> offsets = new ArrayList<>();
+        for (RecordBatch batch : ((MemoryRecords) result.records()).batches()) {
+            batch.ensureValid();
+            assertThat(batch.isControlBatch()).isFalse();
+            assertThat(batch.partitionLeaderEpoch()).isEqualTo(-1);
+            for (var record : batch) {
+                assertThat(Utils.utf8(record.value())).isEqualTo(Long.toString(record.offset()));
+                assertThat(record.timestamp()).isEqualTo(record.offset() % 1_000);
+                if (record.offset() >= position) {
+                    offsets.add(record.offset());
+                }
+            }
+            position = batch.nextOffset();
+        }
+        assertThat(cursor.getPosition()).isEqualTo(position);
+        return offsets;
+    }
+}

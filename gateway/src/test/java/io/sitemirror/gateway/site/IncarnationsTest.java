@@ -1,0 +1,46 @@
+package io.sitemirror.gateway.site;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sitemirror.gateway.log.Provenance;
+import io.sitemirror.worker.history.HistoryEntry;
+import io.sitemirror.worker.history.OriginHistory;
+import org.apache.kafka.common.Uuid;
+import org.junit.jupiter.api.Test;
+
+class IncarnationsTest {
+    private static final Uuid TOPIC_ID = new Uuid(1, 1);
+    private static final Uuid NEW_TOPIC_ID = new Uuid(1, 2);
+    private static final OriginHistory BACKUP = OriginHistory.EMPTY.startEpoch(1, TOPIC_ID, 0, 0, HistoryEntry.NO_ID);
+    private static final OriginHistory LOST = BACKUP.startEpoch(2, TOPIC_ID, 1, 100, 1);
+
+    @Test
+    void recreatedTopicWaitsForItsNumber() {
+        Incarnations before = Incarnations.EMPTY.addHistory(LOST);
+        Incarnations after = before.addHistory(LOST.startEpoch(3, NEW_TOPIC_ID, 0, 0, HistoryEntry.NO_ID));
+        assertThat(before.findIncarnation(NEW_TOPIC_ID, 0, 0, before::getHeadId))
+                .isEqualTo(Provenance.UNKNOWN_INCARNATION);
+        assertThat(after.findIncarnation(NEW_TOPIC_ID, 0, 0, after::getHeadId)).isEqualTo(1);
+        assertThat(after.findIncarnation(TOPIC_ID, 1, 150, after::getHeadId)).isZero();
+    }
+
+    @Test
+    void chainSeparatesTheRecordsOfARestoreFromThoseThatTheyReplace() {
+        Incarnations incarnations = Incarnations.EMPTY.addHistory(LOST.startEpoch(3, TOPIC_ID, 1, 100, 1));
+        assertThat(incarnations.findIncarnation(TOPIC_ID, 1, 150, () -> 2)).isZero();
+        assertThat(incarnations.findIncarnation(TOPIC_ID, 1, 150, () -> 3)).isEqualTo(1);
+        assertThat(incarnations.findIncarnation(TOPIC_ID, 2, 200, () -> 3)).isEqualTo(1);
+        assertThat(incarnations.findIncarnation(TOPIC_ID, 0, 50, () -> 3)).isZero();
+        assertThat(incarnations.findIncarnation(TOPIC_ID, 1, 150, () -> HistoryEntry.NO_ID))
+                .isEqualTo(Provenance.UNKNOWN_INCARNATION);
+    }
+
+    @Test
+    void earlierRecordDoesNotLowerANumber() {
+        Incarnations incarnations = Incarnations.EMPTY
+                .addHistory(LOST.startEpoch(3, TOPIC_ID, 1, 100, 1))
+                .addHistory(BACKUP.startEpoch(3, TOPIC_ID, 1, 100, 1));
+        assertThat(incarnations.findIncarnation(TOPIC_ID, 1, 150, incarnations::getHeadId))
+                .isEqualTo(1);
+    }
+}

@@ -1,0 +1,314 @@
+package io.sitemirror.gateway.site;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sitemirror.client.ClampedPosition;
+import io.sitemirror.gateway.BrokerSecurity;
+import io.sitemirror.gateway.ListenerOptions;
+import io.sitemirror.gateway.Listeners;
+import io.sitemirror.gateway.api.ListenerRole;
+import io.sitemirror.gateway.log.SearchingLookup;
+import io.sitemirror.gateway.numbering.Namespace;
+import io.sitemirror.gateway.numbering.SiteSlots;
+import io.sitemirror.gateway.numbering.VirtualNodes;
+import io.sitemirror.gateway.route.Route;
+import io.sitemirror.gateway.testing.FreePorts;
+import io.sitemirror.gateway.testing.RawClient;
+import io.sitemirror.gateway.transport.Limits;
+import io.sitemirror.worker.config.HostPort;
+import io.sitemirror.worker.kafka.KafkaClients;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.ScramCredentialInfo;
+import org.apache.kafka.clients.admin.ScramMechanism;
+import org.apache.kafka.clients.admin.UserScramCredentialUpsertion;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.acl.AccessControlEntry;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.common.config.types.Password;
+import org.apache.kafka.common.errors.GroupAuthorizationException;
+import org.apache.kafka.common.errors.SaslAuthenticationException;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.SaslHandshakeRequestData;
+import org.apache.kafka.common.message.SaslHandshakeResponseData;
+import org.apache.kafka.common.network.ConnectionMode;
+import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.resource.ResourcePattern;
+import org.apache.kafka.common.resource.ResourceType;
+import org.apache.kafka.common.security.auth.SecurityProtocol;
+import org.apache.kafka.common.security.plain.PlainLoginModule;
+import org.apache.kafka.common.security.scram.ScramLoginModule;
+import org.apache.kafka.common.security.ssl.DefaultSslEngineFactory;
+import org.apache.kafka.common.security.ssl.SslFactory;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.apache.kafka.common.test.JaasUtils;
+import org.apache.kafka.common.test.KafkaClusterTestKit;
+import org.apache.kafka.common.test.TestKitNodes;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A gateway with TLS on both sides, whose own principal is a superuser, in front of a broker with SASL and ACLs. */
+class SecureSiteIT {
+    private static final String USER = JaasUtils.KAFKA_PLAIN_USER1;
+    private static final String PASSWORD = JaasUtils.KAFKA_PLAIN_USER1_PASSWORD;
+    private static final Route ROUTE = new Route("default", 1, "east", new SiteSlots(7, List.of("east", "north")));
+    private static final Duration TIMEOUT = Duration.ofSeconds(30);
+    /** The bootstrap node, and one node per site. */
+    private static final int LISTENER_PORT_COUNT = 3;
+
+    private static KafkaClusterTestKit cluster;
+    private static Map<String, String> siteProperties;
+    private static Admin admin;
+    private static BrokerAccess brokers;
+    private static SiteContext site;
+    private static Listeners listeners;
+    private static int consumerPort;
+
+    @BeforeAll
+    static void startSite() throws Exception {
+        cluster = new KafkaClusterTestKit.Builder(new TestKitNodes.Builder()
+                        .setBaseDirectory(
+                                Files.createTempDirectory(Path.of("target").toAbsolutePath(), "kafka-"))
+                        .setBrokerSecurityProtocol(SecurityProtocol.SASL_SSL)
+                        .setControllerSecurityProtocol(SecurityProtocol.SASL_SSL)
+                        .setNumControllerNodes(1)
+                        .setNumBrokerNodes(1)
+                        .build())
+                .setConfigProp("sasl.enabled.mechanisms", "PLAIN,SCRAM-SHA-256")
+                .setConfigProp(
+                        "listener.name.external.scram-sha-256.sasl.jaas.config",
+                        ScramLoginModule.class.getName() + " required;")
+                .setConfigProp("listener.name.controller.sasl.enabled.mechanisms", "PLAIN")
+                .setConfigProp("offsets.topic.replication.factor", "1")
+                .setConfigProp("offsets.topic.num.partitions", "1")
+                .setConfigProp("group.initial.rebalance.delay.ms", "0")
+                .build();
+        cluster.format();
+        cluster.startup();
+        cluster.waitForReadyBrokers();
+        siteProperties = createProperties(
+                cluster.bootstrapServers(), "PLAIN", JaasUtils.KAFKA_PLAIN_ADMIN, JaasUtils.KAFKA_PLAIN_ADMIN_PASSWORD);
+        admin = Admin.create(new HashMap<>(siteProperties));
+        admin.createTopics(Stream.of("open", "described", "secret")
+                        .map(name -> new NewTopic(name, 1, (short) 1))
+                        .toList())
+                .all()
+                .get();
+        admin.alterUserScramCredentials(List.of(new UserScramCredentialUpsertion(
+                        USER, new ScramCredentialInfo(ScramMechanism.SCRAM_SHA_256, 4_096), PASSWORD)))
+                .all()
+                .get();
+        admin.createAcls(List.of(
+                        allowOperation(ResourceType.TOPIC, "open", AclOperation.ALL),
+                        allowOperation(ResourceType.TOPIC, "described", AclOperation.DESCRIBE),
+                        allowOperation(ResourceType.GROUP, "billing", AclOperation.READ)))
+                .all()
+                .get();
+        try (var producer = createProducer(siteProperties)) {
+            producer.send(new ProducerRecord<>("described", "private")).get();
+            producer.send(new ProducerRecord<>("secret", "private")).get();
+        }
+        startGateway();
+    }
+
+    @AfterAll
+    static void stopSite() throws Exception {
+        listeners.close();
+        brokers.close();
+        admin.close();
+        cluster.close();
+    }
+
+    @Test
+    void clientWritesAndReadsWithItsOwnScramCredentials() throws Exception {
+        String value = "x".repeat(200_000);
+        try (var producer = createProducer(createUserProperties(consumerPort + LISTENER_PORT_COUNT, PASSWORD));
+                var consumer = createConsumer("billing", PASSWORD)) {
+            producer.send(new ProducerRecord<>("open", value)).get();
+            consumer.subscribe(List.of("open"));
+            assertThat(consumer.poll(TIMEOUT)).singleElement().returns(value, ConsumerRecord::value);
+            consumer.commitSync();
+            assertThat(consumer.listTopics()).containsOnlyKeys("open", "described");
+        }
+        assertThat(admin.listConsumerGroupOffsets("billing")
+                        .partitionsToOffsetAndMetadata()
+                        .get()
+                        .get(new TopicPartition("open", 0))
+                        .offset())
+                .isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"described", "secret"})
+    void aclsRefuseReadsWritesAndCommits(String topic) {
+        TopicPartition partition = new TopicPartition(topic, 0);
+        try (var producer = createProducer(createUserProperties(consumerPort + LISTENER_PORT_COUNT, PASSWORD));
+                var consumer = createConsumer("billing", PASSWORD)) {
+            assertThatThrownBy(() ->
+                            producer.send(new ProducerRecord<>(topic, "value")).get())
+                    .hasCauseInstanceOf(TopicAuthorizationException.class);
+            assertThatThrownBy(() -> consumer.commitSync(Map.of(partition, new OffsetAndMetadata(0))))
+                    .isInstanceOf(TopicAuthorizationException.class);
+            consumer.assign(List.of(partition));
+            consumer.seek(partition, 0);
+            assertThatThrownBy(() -> consumer.poll(TIMEOUT)).isInstanceOf(TopicAuthorizationException.class);
+        }
+    }
+
+    @Test
+    void aclsRefuseAnotherGroup() {
+        try (var consumer = createConsumer("payroll", PASSWORD)) {
+            assertThatThrownBy(() -> consumer.committed(Set.of(new TopicPartition("open", 0))))
+                    .isInstanceOf(GroupAuthorizationException.class);
+        }
+    }
+
+    @Test
+    void wrongPasswordGetsTheBrokersError() {
+        try (var consumer = createConsumer("billing", "wrong")) {
+            assertThatThrownBy(consumer::listTopics).isInstanceOf(SaslAuthenticationException.class);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void incompleteSaslExchangeGetsNoAnswer(boolean sendsHandshake) throws Exception {
+        SslFactory tls = new SslFactory(ConnectionMode.CLIENT);
+        tls.configure(new ConfigDef().withClientSslSupport().parse(siteProperties));
+        Socket socket = ((DefaultSslEngineFactory) tls.sslEngineFactory())
+                .sslContext()
+                .getSocketFactory()
+                .createSocket("localhost", consumerPort);
+        try (RawClient client = new RawClient(socket)) {
+            if (sendsHandshake) {
+                assertThat(client.sendRequest(
+                                        new SaslHandshakeRequestData().setMechanism("SCRAM-SHA-256"),
+                                        1,
+                                        SaslHandshakeResponseData.class)
+                                .errorCode())
+                        .isZero();
+            }
+            client.writeBytes(client.encodeRequest(new MetadataRequestData().setTopics(null), 12));
+            assertThat(client.awaitClose()).isZero();
+        }
+    }
+
+    @Test
+    void transactionalProducerIsToldWhyItFails() {
+        Map<String, String> properties = createUserProperties(consumerPort + LISTENER_PORT_COUNT, PASSWORD);
+        properties.put("transactional.id", "payments");
+        try (var producer = createProducer(properties)) {
+            assertThatThrownBy(producer::initTransactions).hasStackTraceContaining("remove transactional.id");
+        }
+    }
+
+    private static void startGateway() throws Exception {
+        Namespace namespace = new Namespace(ROUTE.slots(), ROUTE.activeSite());
+        brokers = new BrokerAccess(new KafkaClients(siteProperties));
+        MetadataPoller poller = new MetadataPoller(brokers, ROUTE.activeSite());
+        StoredProvenances provenances = new StoredProvenances();
+        PartitionDirectory partitions = new PartitionDirectory(
+                namespace, partition -> provenances.getProvenance(partition, false), poller::requestRefresh);
+        poller.start(partitions).get();
+        site = new SiteContext(namespace, partitions, new SearchingLookup(brokers), new GroupPositions() {
+            @Override
+            public CompletableFuture<GroupView> fetchGroup(String groupId) {
+                return completedFuture(new GroupView(false, Set.of(), Set.of()));
+            }
+
+            @Override
+            public ClampedPosition findClampedPosition(String groupId, TopicPartition partition) {
+                return null;
+            }
+        });
+        consumerPort = FreePorts.findRange(2 * LISTENER_PORT_COUNT);
+        listeners = new Listeners(
+                List.of(
+                        createListener(ListenerRole.CONSUMERS, consumerPort),
+                        createListener(ListenerRole.PRODUCERS, consumerPort + LISTENER_PORT_COUNT)),
+                1,
+                Limits.DEFAULT);
+        listeners.serveRoute(ROUTE, completedFuture(site), BrokerSecurity.fromProperties(siteProperties));
+    }
+
+    private static ListenerOptions createListener(ListenerRole role, int port) {
+        return new ListenerOptions(
+                role,
+                new HostPort("127.0.0.1", port),
+                new VirtualNodes(new HostPort("localhost", port), 1),
+                toStrings(cluster.brokers().get(0).config().originalsWithPrefix("ssl.", false)));
+    }
+
+    private static AclBinding allowOperation(ResourceType type, String name, AclOperation operation) {
+        return new AclBinding(
+                new ResourcePattern(type, name, PatternType.LITERAL),
+                new AccessControlEntry("User:" + USER, "*", operation, AclPermissionType.ALLOW));
+    }
+
+    private static KafkaProducer<String, String> createProducer(Map<String, String> properties) {
+        return new KafkaProducer<>(new HashMap<>(properties), new StringSerializer(), new StringSerializer());
+    }
+
+    private static KafkaConsumer<String, String> createConsumer(String groupId, String password) {
+        Map<String, Object> properties = new HashMap<>(createUserProperties(consumerPort, password));
+        properties.putAll(Map.of("group.id", groupId, "auto.offset.reset", "earliest", "enable.auto.commit", false));
+        return new KafkaConsumer<>(properties, new StringDeserializer(), new StringDeserializer());
+    }
+
+    private static Map<String, String> createUserProperties(int port, String password) {
+        return createProperties("localhost:" + port, "SCRAM-SHA-256", USER, password);
+    }
+
+    private static Map<String, String> createProperties(
+            String bootstrapServers, String mechanism, String user, String password) {
+        Map<String, String> properties = toStrings(cluster.sslManager().createClientSslConfig());
+        Class<?> module = mechanism.equals("PLAIN") ? PlainLoginModule.class : ScramLoginModule.class;
+        properties.putAll(Map.of(
+                "bootstrap.servers",
+                bootstrapServers,
+                "security.protocol",
+                "SASL_SSL",
+                "sasl.mechanism",
+                mechanism,
+                "sasl.jaas.config",
+                "%s required username=\"%s\" password=\"%s\";".formatted(module.getName(), user, password)));
+        return properties;
+    }
+
+    private static Map<String, String> toStrings(Map<String, Object> properties) {
+        Map<String, String> result = new HashMap<>();
+        properties.forEach((name, value) -> result.put(
+                name,
+                value instanceof Password password
+                        ? password.value()
+                        : value instanceof List
+                                ? ConfigDef.convertToString(value, ConfigDef.Type.LIST)
+                                : value.toString()));
+        return result;
+    }
+}

@@ -1,0 +1,257 @@
+package io.sitemirror.gateway.testing;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sitemirror.client.OriginHeader;
+import io.sitemirror.gateway.log.LogAccess;
+import io.sitemirror.gateway.log.PartitionLog;
+import io.sitemirror.gateway.log.Provenance;
+import io.sitemirror.gateway.numbering.VirtualOffsets;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
+import org.apache.kafka.common.TopicIdPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.CompressionType;
+import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.EndTransactionMarker;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.MemoryRecordsBuilder;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.Utils;
+
+/** A partition in memory, which knows the expected virtual offset of each record. It is its own {@link Provenance}. */
+public final class SimulatedLog implements LogAccess, Provenance {
+    public static final long SINK_PRODUCER_ID = 7;
+
+    /** A record, whose value is its virtual offset in decimal. */
+    public record Entry(long localOffset, long virtualOffset) {}
+
+    private record Batch(long endOffset, int epoch, ByteBuffer bytes) {}
+
+    private final List<Batch> batches = new ArrayList<>();
+    private final List<Entry> entries = new ArrayList<>();
+    private final Set<Long> sinkProducerIds = new HashSet<>(Set.of(SINK_PRODUCER_ID));
+    private final boolean copy;
+    private long startOffset;
+    private long endOffset;
+    private int leaderEpoch;
+    private int readBytes = 300;
+    private int readCount;
+
+    public SimulatedLog(boolean copy) {
+        this.copy = copy;
+    }
+
+    /** The low bits of an origin's topic ID are its incarnation. */
+    public static Uuid getTopicId(int incarnation) {
+        return new Uuid(1, incarnation);
+    }
+
+    /** Returns a log of the current leader epoch, with nothing cached. */
+    public PartitionLog openLog() {
+        return new PartitionLog(
+                new TopicIdPartition(getTopicId(0), 0, copy ? "north.orders" : "orders"),
+                copy,
+                0,
+                leaderEpoch,
+                new AtomicInteger(),
+                this);
+    }
+
+    /** Returns the records from the log start on. */
+    public List<Entry> listEntries() {
+        return entries.stream()
+                .filter(entry -> entry.localOffset() >= startOffset)
+                .toList();
+    }
+
+    public long getEndOffset() {
+        return endOffset;
+    }
+
+    public int getReadCount() {
+        return readCount;
+    }
+
+    public void setReadBytes(int readBytes) {
+        this.readBytes = readBytes;
+    }
+
+    public void electLeader() {
+        leaderEpoch++;
+    }
+
+    public void deleteRecords(long offset) {
+        startOffset = offset;
+    }
+
+    public void truncateBatches(int batchCount) {
+        batches.subList(batches.size() - batchCount, batches.size()).clear();
+        endOffset = batches.isEmpty() ? 0 : batches.get(batches.size() - 1).endOffset();
+        entries.removeIf(entry -> entry.localOffset() >= endOffset);
+    }
+
+    /** Appends a batch to an origin. */
+    public void appendRecords(int count) {
+        MemoryRecordsBuilder builder = createBuilder(CompressionType.NONE, -1);
+        for (long offset = endOffset; offset < endOffset + count; offset++) {
+            addRecord(builder, offset, VirtualOffsets.encodeOffset(0, leaderEpoch, offset), new Header[0]);
+        }
+        addBatch(builder.build(), count);
+    }
+
+    /** Appends a batch to a copy. A null header stands for a record that compaction has removed. */
+    public void appendCopies(CompressionType compression, long producerId, List<OriginHeader> headers) {
+        MemoryRecordsBuilder builder = createBuilder(compression, producerId);
+        for (int index = 0; index < headers.size(); index++) {
+            OriginHeader header = headers.get(index);
+            if (header != null) {
+                int incarnation = (int) header.topicId().getLeastSignificantBits();
+                addRecord(
+                        builder,
+                        endOffset + index,
+                        VirtualOffsets.encodeOffset(incarnation, header.leaderEpoch(), header.offset()),
+                        new Header[] {
+                            new RecordHeader("other", new byte[3]), new RecordHeader(OriginHeader.KEY, header.encode())
+                        });
+            }
+        }
+        builder.overrideLastOffset(endOffset + headers.size() - 1);
+        addBatch(builder.build(), headers.size());
+    }
+
+    /** Appends copies of consecutive origin records of the first incarnation. */
+    public void appendCopies(int originEpoch, long originOffset, int count) {
+        appendCopies(
+                CompressionType.NONE,
+                SINK_PRODUCER_ID,
+                LongStream.range(originOffset, originOffset + count)
+                        .mapToObj(offset -> new OriginHeader(getTopicId(0), originEpoch, offset))
+                        .toList());
+    }
+
+    public void appendMarker(long producerId) {
+        addBatch(
+                MemoryRecords.withEndTransactionMarker(
+                        endOffset,
+                        0,
+                        leaderEpoch,
+                        producerId,
+                        (short) 0,
+                        new EndTransactionMarker(ControlRecordType.ABORT, 0)),
+                1);
+    }
+
+    /** Returns a broker's answer to a fetch. It has at least one batch if any exists, and can end within one. */
+    public PartitionData fetchPartition(long offset) {
+        PartitionData result = new PartitionData()
+                .setHighWatermark(endOffset)
+                .setLastStableOffset(endOffset)
+                .setRecords(MemoryRecords.EMPTY);
+        if (offset < startOffset || offset > endOffset) {
+            return result.setErrorCode(Errors.OFFSET_OUT_OF_RANGE.code());
+        }
+        ByteBuffer output = null;
+        for (Batch batch : batches) {
+            if (batch.endOffset() > offset && (output == null || output.hasRemaining())) {
+                output = output == null
+                        ? ByteBuffer.allocate(Math.max(readBytes, batch.bytes().limit()))
+                        : output;
+                output.put(batch.bytes()
+                        .slice(0, Math.min(output.remaining(), batch.bytes().limit())));
+            }
+        }
+        return output == null ? result : result.setRecords(MemoryRecords.readableRecords(output.flip()));
+    }
+
+    @Override
+    public CompletableFuture<Long> fetchStartOffset(PartitionLog log) {
+        return completedFuture(startOffset);
+    }
+
+    @Override
+    public CompletableFuture<Long> fetchHighWatermark(PartitionLog log) {
+        return completedFuture(endOffset);
+    }
+
+    @Override
+    public CompletableFuture<Long> fetchEpochEnd(PartitionLog log, int epoch) {
+        return completedFuture(
+                epoch > leaderEpoch
+                        ? -1
+                        : batches.stream()
+                                .filter(batch -> batch.epoch() <= epoch)
+                                .mapToLong(Batch::endOffset)
+                                .max()
+                                .orElse(0));
+    }
+
+    @Override
+    public CompletableFuture<ByteBuffer> readBatches(PartitionLog log, long offset) {
+        readCount++;
+        PartitionData result = fetchPartition(offset);
+        assertThat(Errors.forCode(result.errorCode())).isEqualTo(Errors.NONE);
+        return completedFuture(((MemoryRecords) result.records()).buffer());
+    }
+
+    @Override
+    public int findIncarnation(long localOffset, Uuid originTopicId, int originEpoch, long originOffset) {
+        return originTopicId.getMostSignificantBits() == 1
+                ? (int) originTopicId.getLeastSignificantBits()
+                : UNKNOWN_INCARNATION;
+    }
+
+    @Override
+    public int getRevision() {
+        return 0;
+    }
+
+    @Override
+    public boolean isSinkProducer(long producerId) {
+        return sinkProducerIds.contains(producerId);
+    }
+
+    @Override
+    public void addMarkerProducer(long producerId) {
+        sinkProducerIds.add(producerId);
+    }
+
+    private MemoryRecordsBuilder createBuilder(CompressionType compression, long producerId) {
+        return MemoryRecords.builder(
+                ByteBuffer.allocate(256),
+                RecordBatch.MAGIC_VALUE_V2,
+                Compression.of(compression).build(),
+                TimestampType.CREATE_TIME,
+                endOffset,
+                RecordBatch.NO_TIMESTAMP,
+                producerId,
+                (short) (producerId < 0 ? -1 : 0),
+                producerId < 0 ? -1 : 0,
+                false,
+                leaderEpoch);
+    }
+
+    private void addRecord(MemoryRecordsBuilder builder, long localOffset, long virtualOffset, Header[] headers) {
+        builder.appendWithOffset(
+                localOffset, virtualOffset % 1_000, null, Utils.utf8(Long.toString(virtualOffset)), headers);
+        entries.add(new Entry(localOffset, virtualOffset));
+    }
+
+    private void addBatch(MemoryRecords records, int offsetCount) {
+        endOffset += offsetCount;
+        batches.add(new Batch(endOffset, leaderEpoch, records.buffer()));
+    }
+}

@@ -1,0 +1,212 @@
+package io.sitemirror.gateway.transport;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.sitemirror.gateway.testing.RawClient;
+import io.sitemirror.worker.config.HostPort;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.SaslAuthenticateRequestData;
+import org.apache.kafka.common.message.SaslAuthenticateResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Uses SaslAuthenticate as a request and a response of any size. */
+class ClientConnectionTest {
+    private static final int MAX_REQUEST_BYTES = 1 << 20;
+    private static final Duration LONG_TIMEOUT = Duration.ofMinutes(1);
+    private static final Duration SHORT_TIMEOUT = Duration.ofMillis(100);
+
+    private final AtomicInteger startedCount = new AtomicInteger();
+    private final AtomicInteger closedCount = new AtomicInteger();
+    private volatile boolean authenticated = true;
+    private volatile Function<Request, CompletableFuture<Reply>> responder = ClientConnectionTest::echoRequest;
+    private EventLoops loops;
+    private int port;
+
+    @AfterEach
+    void stopLoops() {
+        loops.close();
+    }
+
+    @Test
+    void answersFragmentedAndPipelinedRequestsInOrder() throws Exception {
+        // The budget admits one large request at a time.
+        listen(new Limits(10, MAX_REQUEST_BYTES, 1, LONG_TIMEOUT, LONG_TIMEOUT));
+        Random random = new Random(1);
+        try (RawClient client = RawClient.connect(port)) {
+            List<byte[]> payloads = new ArrayList<>();
+            var stream = new ByteArrayOutputStream();
+            for (int count = 0; count < 60; count++) {
+                payloads.add(new byte[random.nextInt(1 << random.nextInt(20))]);
+                random.nextBytes(payloads.get(count));
+                stream.write(
+                        client.encodeRequest(new SaslAuthenticateRequestData().setAuthBytes(payloads.get(count)), 2));
+            }
+            CompletableFuture<Void> writes = writeFragments(client, stream.toByteArray(), random);
+            for (byte[] payload : payloads) {
+                assertThat(client.readResponse(SaslAuthenticateResponseData.class)
+                                .authBytes())
+                        .isEqualTo(payload);
+            }
+            writes.get();
+        }
+    }
+
+    @Test
+    void overlapsProduceRequestsAndKeepsTheirOrder() throws Exception {
+        listen(Limits.DEFAULT);
+        List<Runnable> completions = new CopyOnWriteArrayList<>();
+        responder = request -> {
+            if (request.getApi() == ApiKeys.PRODUCE) {
+                CompletableFuture<Reply> reply = new CompletableFuture<>();
+                completions.add(0, () -> reply.complete(request.createReply(new ProduceResponseData())));
+                if (completions.size() == 3) {
+                    completions.forEach(Runnable::run);
+                }
+                return reply;
+            }
+            return echoRequest(request);
+        };
+        try (RawClient client = RawClient.connect(port)) {
+            for (int count = 0; count < 3; count++) {
+                client.writeBytes(client.encodeRequest(new ProduceRequestData(), 9));
+            }
+            for (int count = 0; count < 3; count++) {
+                assertThat(client.readResponse(ProduceResponseData.class).responses())
+                        .isEmpty();
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-1, 0, MAX_REQUEST_BYTES + 1, 0x1603_0100})
+    void closesAfterAnInvalidLength(int length) throws Exception {
+        listen(new Limits(10, MAX_REQUEST_BYTES, 1, LONG_TIMEOUT, LONG_TIMEOUT));
+        try (RawClient client = RawClient.connect(port)) {
+            client.writeBytes(ByteBuffer.allocate(4).putInt(length).array());
+            assertThat(client.awaitClose()).isZero();
+        }
+    }
+
+    @Test
+    void unauthenticatedClientHasALowerLimit() throws Exception {
+        listen(Limits.DEFAULT);
+        authenticated = false;
+        try (RawClient client = RawClient.connect(port)) {
+            client.writeBytes(ByteBuffer.allocate(4).putInt(MAX_REQUEST_BYTES).array());
+            assertThat(client.awaitClose()).isZero();
+        }
+    }
+
+    @Test
+    void incompleteRequestIsClosedAndReleasesItsMemory() throws Exception {
+        listen(new Limits(10, MAX_REQUEST_BYTES, 1, Duration.ofMillis(500), LONG_TIMEOUT));
+        var request = new SaslAuthenticateRequestData().setAuthBytes(new byte[100_000]);
+        try (RawClient slow = RawClient.connect(port);
+                RawClient other = RawClient.connect(port)) {
+            slow.writeBytes(Arrays.copyOf(slow.encodeRequest(request, 2), 100));
+            assertThat(slow.awaitClose()).isZero();
+            assertThat(other.sendRequest(request, 2, SaslAuthenticateResponseData.class)
+                            .authBytes())
+                    .hasSize(100_000);
+        }
+    }
+
+    @Test
+    void clientThatDoesNotReadGetsNoFurtherResponsesAndIsClosed() throws Exception {
+        listen(new Limits(10, MAX_REQUEST_BYTES, 1, SHORT_TIMEOUT, LONG_TIMEOUT));
+        responder = request -> completedFuture(
+                request.createReply(new SaslAuthenticateResponseData().setAuthBytes(new byte[2 << 20])));
+        try (RawClient client = RawClient.connect(port)) {
+            var stream = new ByteArrayOutputStream();
+            for (int count = 0; count < 100; count++) {
+                stream.write(client.encodeRequest(new SaslAuthenticateRequestData(), 2));
+            }
+            client.writeBytes(stream.toByteArray());
+            await().until(() -> closedCount.get() == 1);
+            assertThat(startedCount.get()).isBetween(1, 20);
+        }
+    }
+
+    @Test
+    void closesAnIdleConnection() throws Exception {
+        listen(new Limits(10, MAX_REQUEST_BYTES, 1, SHORT_TIMEOUT, SHORT_TIMEOUT));
+        try (RawClient client = RawClient.connect(port)) {
+            assertThat(client.awaitClose()).isZero();
+        }
+    }
+
+    @Test
+    void refusesConnectionsBeyondTheLimit() throws Exception {
+        listen(new Limits(1, MAX_REQUEST_BYTES, 1, LONG_TIMEOUT, LONG_TIMEOUT));
+        try (RawClient first = RawClient.connect(port)) {
+            first.sendRequest(new SaslAuthenticateRequestData(), 2, SaslAuthenticateResponseData.class);
+            try (RawClient second = RawClient.connect(port)) {
+                assertThat(second.awaitClose()).isZero();
+            }
+        }
+    }
+
+    private static CompletableFuture<Reply> echoRequest(Request request) {
+        byte[] payload = ((SaslAuthenticateRequestData) request.body()).authBytes();
+        return completedFuture(request.createReply(new SaslAuthenticateResponseData().setAuthBytes(payload)));
+    }
+
+    private static CompletableFuture<Void> writeFragments(RawClient client, byte[] bytes, Random random) {
+        return CompletableFuture.runAsync(() -> {
+            try {
+                int index = 0;
+                while (index < bytes.length) {
+                    int endIndex = Math.min(bytes.length, index + 1 + random.nextInt(1 << random.nextInt(17)));
+                    client.writeBytes(Arrays.copyOfRange(bytes, index, endIndex));
+                    index = endIndex;
+                }
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+    }
+
+    private void listen(Limits limits) throws IOException {
+        loops = new EventLoops(1, limits);
+        port = loops.listen(
+                new HostPort("127.0.0.1", 0),
+                null,
+                client -> completedFuture(new RequestHandler() {
+                    @Override
+                    public CompletableFuture<Reply> handleRequest(Request request) {
+                        startedCount.incrementAndGet();
+                        return responder.apply(request);
+                    }
+
+                    @Override
+                    public boolean isAuthenticated() {
+                        return authenticated;
+                    }
+
+                    @Override
+                    public void close() {
+                        closedCount.incrementAndGet();
+                    }
+                }));
+    }
+}

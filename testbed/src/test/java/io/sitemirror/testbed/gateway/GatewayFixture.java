@@ -1,0 +1,371 @@
+package io.sitemirror.testbed.gateway;
+
+import static io.sitemirror.testbed.launcher.Testbed.NORTH;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.sitemirror.gateway.Deployment;
+import io.sitemirror.gateway.Gateway;
+import io.sitemirror.gateway.ListenerOptions;
+import io.sitemirror.gateway.api.ListenerRole;
+import io.sitemirror.gateway.numbering.SiteSlots;
+import io.sitemirror.gateway.numbering.VirtualNodes;
+import io.sitemirror.gateway.route.Route;
+import io.sitemirror.gateway.route.RouteSwitch;
+import io.sitemirror.testbed.launcher.Testbed;
+import io.sitemirror.worker.config.HostPort;
+import java.io.File;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.GroupState;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
+
+/**
+ * A gateway with its own route and topic, and stock clients that run through it. Each origin has another partition count,
+ * and East lacks the topic. An idempotent producer writes through the gateway throughout.
+ */
+final class GatewayFixture implements AutoCloseable {
+    static final Duration TIMEOUT = Duration.ofSeconds(90);
+    static final int WRITE_INTERVAL_MS = 20;
+
+    private static final int NODES_PER_SITE = 3;
+    private static final int LISTENER_PORT_COUNT = 1 + 3 * NODES_PER_SITE;
+    /** Below the ephemeral range, and below the ports of testbeds. */
+    private static final int FIRST_PORT = 27_000;
+
+    private final Set<String> acknowledgedValues = ConcurrentHashMap.newKeySet();
+    private final Queue<Exception> writeFailures = new ConcurrentLinkedQueue<>();
+    private final List<RunningGroup> groups = new ArrayList<>();
+    private final ScheduledExecutorService writer = Executors.newSingleThreadScheduledExecutor();
+    private final AtomicInteger valueCount = new AtomicInteger();
+    private final Testbed testbed;
+    private final String name;
+    private final Deployment deployment;
+    private Gateway gateway;
+    private final int port;
+    private volatile boolean writing;
+    private KafkaProducer<String, String> producer;
+
+    /** {@code name} is that of the route and the topic, and the prefix of the groups. */
+    GatewayFixture(Testbed testbed, String name) throws Exception {
+        this.testbed = testbed;
+        this.name = name;
+        deployment = new Deployment(testbed.getConfigFile());
+        createTopic(NORTH, 3);
+        createTopic(Testbed.HARBOR, 2);
+        port = IntStream.iterate(FIRST_PORT, first -> first + 2 * LISTENER_PORT_COUNT)
+                .filter(first ->
+                        IntStream.range(first, first + 2 * LISTENER_PORT_COUNT).allMatch(GatewayFixture::isPortFree))
+                .findFirst()
+                .orElseThrow();
+        startGateway();
+        switchRoute(NORTH);
+        for (String site : Testbed.SITES) {
+            try (Admin admin = createAdmin(site)) {
+                await().atMost(TIMEOUT)
+                        .until(() -> admin.listTopics().names().get().stream()
+                                        .filter(topic -> topic.equals(name) || topic.endsWith("." + name))
+                                        .count()
+                                == 2);
+            }
+        }
+    }
+
+    String getName() {
+        return name;
+    }
+
+    String getConsumerAddress() {
+        return "127.0.0.1:" + port;
+    }
+
+    RunningGroup getGroup(RunningGroup.Kind kind) {
+        return groups.stream()
+                .filter(group -> group.toString().equals(name + "-" + kind))
+                .findAny()
+                .orElseThrow();
+    }
+
+    List<RunningGroup> getGroups() {
+        return groups;
+    }
+
+    Set<String> getAcknowledgedValues() {
+        return acknowledgedValues;
+    }
+
+    /** Starts one group of each kind with {@code auto.offset.reset=latest}, and returns once each reads every partition. */
+    void startClients() throws Exception {
+        for (RunningGroup.Kind kind : RunningGroup.Kind.values()) {
+            if (kind != RunningGroup.Kind.LIBRDKAFKA || isKcatExpected()) {
+                groups.add(new RunningGroup(kind, getConsumerAddress(), name + "-" + kind, name, "latest"));
+            }
+        }
+        await().atMost(TIMEOUT).until(() -> {
+            acknowledgedValues.clear();
+            writeDirectly(NORTH, 3);
+            writeDirectly(Testbed.HARBOR, 2);
+            Thread.sleep(RunningGroup.COMMIT_INTERVAL_MS);
+            return groups.stream().allMatch(group -> group.getValues().containsAll(acknowledgedValues));
+        });
+        producer = createProducer(Map.of("bootstrap.servers", "127.0.0.1:" + (port + LISTENER_PORT_COUNT)));
+        writing = true;
+        writer.scheduleWithFixedDelay(this::writeThroughGateway, 0, WRITE_INTERVAL_MS, TimeUnit.MILLISECONDS);
+        awaitDelivery();
+        // A move before a group's first checkpoint starts at its reset policy.
+        for (RunningGroup group : groups) {
+            try (Admin admin = createAdmin(Testbed.HARBOR)) {
+                await().atMost(TIMEOUT)
+                        .until(() -> admin
+                                        .listConsumerGroupOffsets(group.toString())
+                                        .partitionsToOffsetAndMetadata()
+                                        .get()
+                                        .values()
+                                        .stream()
+                                        .filter(offset -> offset != null && offset.offset() > 0)
+                                        .count()
+                                == 5);
+            }
+            group.takeMaxPause();
+        }
+    }
+
+    /** Returns once all writes through the gateway are acknowledged. */
+    void pauseWrites() throws Exception {
+        writing = false;
+        writer.submit(producer::flush).get();
+    }
+
+    void switchRoute(String site) throws Exception {
+        Route route = new RouteSwitch(deployment.createClients()).switchRoute(name, site, SiteSlots.DEFAULT_SLOT_COUNT);
+        await().atMost(TIMEOUT).until(() -> route.equals(gateway.getServedRoute()));
+        awaitRejoin(site);
+    }
+
+    /** Waits until the subscribed groups have members at {@code site}. Until then they read on from their positions in memory. */
+    private void awaitRejoin(String site) {
+        try (Admin admin = createAdmin(site)) {
+            List<String> groupIds = groups.stream()
+                    .map(RunningGroup::toString)
+                    .filter(id -> !id.endsWith(RunningGroup.Kind.ASSIGN.name()))
+                    .toList();
+            await().atMost(TIMEOUT)
+                    .ignoreExceptions()
+                    .until(() -> admin.describeConsumerGroups(groupIds).all().get().values().stream()
+                            .allMatch(group -> group.groupState() == GroupState.STABLE
+                                    && group.members().size() == 1));
+        }
+    }
+
+    void restartGateway() throws IOException {
+        gateway.close();
+        startGateway();
+    }
+
+    void createTopic(String site, int partitionCount) {
+        try (Admin admin = createAdmin(site)) {
+            await().atMost(TIMEOUT)
+                    .ignoreExceptions()
+                    .untilAsserted(() -> admin.createTopics(List.of(new NewTopic(name, partitionCount, (short) 1)))
+                            .all()
+                            .get());
+        }
+    }
+
+    /** Returns the sum of a local topic's end offsets, which also count markers. */
+    long countRecords(String site, String topic) {
+        try (var consumer = new KafkaConsumer<>(
+                Map.of("bootstrap.servers", testbed.getBootstrapServers(site)),
+                new StringDeserializer(),
+                new StringDeserializer())) {
+            return consumer
+                    .endOffsets(consumer.partitionsFor(topic).stream()
+                            .map(partition -> new TopicPartition(topic, partition.partition()))
+                            .toList())
+                    .values()
+                    .stream()
+                    .mapToLong(Long::longValue)
+                    .sum();
+        }
+    }
+
+    /** Writes to all partitions in turn, and returns the values. */
+    List<String> writeDirectly(String site, int count) throws Exception {
+        return writeRecords(site, count, 0);
+    }
+
+    /** Writes records with 1 KB that the link cannot compress. */
+    void writeBacklog(String site, int count) throws Exception {
+        writeRecords(site, count, 1_000);
+    }
+
+    private List<String> writeRecords(String site, int count, int paddingBytes) throws Exception {
+        try (KafkaProducer<String, String> direct =
+                createProducer(Map.of("bootstrap.servers", testbed.getBootstrapServers(site)))) {
+            List<String> values = sendValues(direct, "direct", count, paddingBytes);
+            acknowledgedValues.addAll(values);
+            return values;
+        }
+    }
+
+    /** Writes compressed transactions, of which every second one is aborted. */
+    void writeTransactions(String site, int transactionCount) throws Exception {
+        try (KafkaProducer<String, String> direct = createProducer(Map.of(
+                "bootstrap.servers",
+                testbed.getBootstrapServers(site),
+                "transactional.id",
+                name,
+                "compression.type",
+                "zstd"))) {
+            direct.initTransactions();
+            for (int index = 0; index < transactionCount; index++) {
+                direct.beginTransaction();
+                if (index % 2 == 0) {
+                    acknowledgedValues.addAll(sendValues(direct, "committed", 9, 0));
+                    direct.commitTransaction();
+                } else {
+                    sendValues(direct, "aborted", 9, 0);
+                    direct.abortTransaction();
+                }
+            }
+        }
+    }
+
+    /** Waits until every group has received a new write through the gateway, unless those are paused, and all earlier writes. */
+    void awaitDelivery() {
+        int count = acknowledgedValues.size();
+        await().atMost(TIMEOUT).until(() -> !writing || acknowledgedValues.size() > count + 10);
+        awaitValues(Set.copyOf(acknowledgedValues));
+    }
+
+    void awaitValues(Collection<String> values) {
+        await().atMost(TIMEOUT)
+                .untilAsserted(() -> groups.forEach(group -> assertThat(values.stream()
+                                .filter(value -> !group.getValues().contains(value))
+                                .sorted()
+                                .toList())
+                        .as("the values that %s has not received", group)
+                        .isEmpty()));
+        groups.forEach(group -> assertThat(group.getValues())
+                .as("the values of %s", group)
+                .noneMatch(value -> value.startsWith("aborted")));
+        assertThat(writeFailures).isEmpty();
+    }
+
+    /** Prints each group's repeats so far, and its longest pause since the previous call. */
+    void printResults(String step) {
+        groups.forEach(group -> System.out.printf(
+                "RESULT %s: %s repeats=%d pause_ms=%d%n",
+                step, group, group.getRepeatCount(), group.takeMaxPause().toMillis()));
+    }
+
+    Admin createAdmin(String site) {
+        return Admin.create(Map.of("bootstrap.servers", testbed.getBootstrapServers(site)));
+    }
+
+    @Override
+    public void close() {
+        writer.shutdownNow();
+        groups.parallelStream().forEach(RunningGroup::close);
+        if (producer != null) {
+            producer.close(Duration.ZERO);
+        }
+        gateway.close();
+    }
+
+    private void startGateway() throws IOException {
+        gateway = new Gateway(
+                deployment,
+                name,
+                List.of(
+                        createListener(ListenerRole.CONSUMERS, port),
+                        createListener(ListenerRole.PRODUCERS, port + LISTENER_PORT_COUNT)),
+                2);
+    }
+
+    private void writeThroughGateway() {
+        if (writing) {
+            String value = "gateway-" + valueCount.incrementAndGet();
+            // Every site's topic has these two partitions.
+            producer.send(new ProducerRecord<>(name, valueCount.get() % 2, null, value), (metadata, failure) -> {
+                if (failure == null) {
+                    acknowledgedValues.add(value);
+                } else {
+                    writeFailures.add(failure);
+                }
+            });
+        }
+    }
+
+    private List<String> sendValues(KafkaProducer<String, String> direct, String prefix, int count, int paddingBytes)
+            throws Exception {
+        int partitionCount = direct.partitionsFor(name).size();
+        List<String> values = new ArrayList<>();
+        List<Future<RecordMetadata>> results = new ArrayList<>();
+        for (int index = 0; index < count; index++) {
+            values.add(prefix + "-" + valueCount.incrementAndGet());
+            byte[] padding = new byte[paddingBytes];
+            ThreadLocalRandom.current().nextBytes(padding);
+            ProducerRecord<String, String> record =
+                    new ProducerRecord<>(name, index % partitionCount, null, values.get(index));
+            record.headers().add("padding", padding);
+            results.add(direct.send(record));
+        }
+        for (var result : results) {
+            result.get();
+        }
+        return values;
+    }
+
+    private static KafkaProducer<String, String> createProducer(Map<String, Object> properties) {
+        return new KafkaProducer<>(properties, new StringSerializer(), new StringSerializer());
+    }
+
+    private static ListenerOptions createListener(ListenerRole role, int firstPort) {
+        HostPort address = new HostPort("127.0.0.1", firstPort);
+        return new ListenerOptions(role, address, new VirtualNodes(address, NODES_PER_SITE), Map.of());
+    }
+
+    private static boolean isPortFree(int candidate) {
+        try (ServerSocket unused = new ServerSocket(candidate, 1, InetAddress.getLoopbackAddress())) {
+            return true;
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
+    /** CI installs kcat, so there its absence is a failure. */
+    private static boolean isKcatExpected() {
+        return "true".equals(System.getenv("CI"))
+                || Stream.of(System.getenv("PATH").split(File.pathSeparator))
+                        .anyMatch(directory -> Files.isExecutable(Path.of(directory, "kcat")));
+    }
+}
