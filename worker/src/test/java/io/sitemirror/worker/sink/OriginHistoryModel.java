@@ -1,5 +1,8 @@
 package io.sitemirror.worker.sink;
 
+import io.sitemirror.worker.kafka.fetch.LogBatch;
+import java.util.BitSet;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginHeader;
@@ -37,6 +40,16 @@ final class OriginHistoryModel {
 
     private record Snapshot(int leaderEpoch, long historiesEndOffset) {}
 
+    private static final class Copy {
+        final List<Integer> numbers = new ArrayList<>();
+        final List<LogRecord> uncheckedRecords = new ArrayList<>();
+
+        /** The checked records and their ancestors. */
+        final BitSet passedNumbers = new BitSet();
+
+        long nextOffset;
+    }
+
     private final List<Committed> records = new ArrayList<>();
 
     /** The numbers of the origin's current history, including those that retention or compaction has removed. */
@@ -47,7 +60,7 @@ final class OriginHistoryModel {
 
     private final Set<Integer> deletedNumbers = new HashSet<>();
     private final Set<Integer> compactedNumbers = new HashSet<>();
-    private final Map<String, NavigableMap<Long, LogRecord>> copiesBySite = new HashMap<>();
+    private final Map<String, Copy> copiesBySite = new HashMap<>();
     private final ThreeSiteFixture sites;
     private final int partition;
 
@@ -58,6 +71,10 @@ final class OriginHistoryModel {
 
     SimulatedLog getOriginLog() {
         return sites.north.getLog(partition);
+    }
+
+    int getIndex() {
+        return partition;
     }
 
     int getRecordCount() {
@@ -105,12 +122,6 @@ final class OriginHistoryModel {
     void loseTailWithoutNewEpoch(long endOffset) {
         getOriginLog().restoreSnapshot(endOffset);
         endHistoryAt(endOffset);
-    }
-
-    /** Excludes a record that another application wrote to the copy at {@code site} from the checks. */
-    void ignoreCopyOffset(ThreeSiteFixture.Site site, long offset) {
-        site.getLog(partition).compact(record -> record.offset() == offset);
-        copiesBySite.remove(site.name);
     }
 
     private void addSnapshot() {
@@ -162,6 +173,11 @@ final class OriginHistoryModel {
         site.getLog(partition).compactByKey();
     }
 
+    void trimCopy(ThreeSiteFixture.Site site, long offset) {
+        var unused = getCopiedNumbers(site);
+        site.getLog(partition).deleteRecordsBefore(offset);
+    }
+
     /** Follows the deletion or recreation of the origin topic. */
     void startNewTopic() {
         history.clear();
@@ -170,41 +186,39 @@ final class OriginHistoryModel {
 
     /** Returns every record that the copy at {@code site} has held, as a {@code read_uncommitted} consumer sees them. */
     List<Integer> getCopiedNumbers(ThreeSiteFixture.Site site) {
-        return readCopy(site).stream().map(OriginHistoryModel::getNumber).toList();
+        return readCopy(site).numbers;
     }
 
     /**
-     * Checks P2 and P3: each record is unchanged, has one origin header, and follows all its ancestors that the origin
-     * has not removed.
+     * Checks P2 and P3 for the records that the copy has gained: each is unchanged, has one origin header, and follows all
+     * its ancestors that the origin has not removed.
      */
     void checkCopy(ThreeSiteFixture.Site site, boolean allowsRepeats) {
-        String description = "partition " + partition + " at " + site.name + ": " + getCopiedNumbers(site);
+        Copy copy = readCopy(site);
         // The site has reported that the records which could show a restore are removed.
         boolean allowsSkips = allowsRepeats && site.getProblemKinds().contains(PartitionProblems.ORIGIN_UNVERIFIED);
-        Set<Integer> seenNumbers = new HashSet<>();
-        Set<Integer> passedNumbers = new HashSet<>();
-        for (LogRecord record : readCopy(site)) {
+        for (LogRecord record : copy.uncheckedRecords) {
             int number = getNumber(record);
-            assertThat(number).as("aborted record in %s", description).isNotEqualTo(ABORTED);
-            assertThat(record.headers())
-                    .extracting(Header::key)
-                    .as("headers in %s", description)
-                    .containsExactly("source", OriginHeader.KEY);
-            assertThat(OriginHeader.find(record.headers()))
-                    .as("coordinates in %s", description)
-                    .contains(records.get(number).coordinates());
-            boolean inOrder = seenNumbers.add(number) && !passedNumbers.contains(number);
-            assertThat(inOrder || allowsRepeats)
-                    .as("record %d is not repeated or late in %s", number, description)
-                    .isTrue();
-            for (int ancestor = records.get(number).parent();
-                    ancestor != NO_PARENT && !seenNumbers.contains(ancestor);
-                    ancestor = records.get(ancestor).parent()) {
-                passedNumbers.add(ancestor);
-                assertThat(allowsSkips || compactedNumbers.contains(ancestor) || deletedNumbers.contains(ancestor))
-                        .as("record %d is not skipped before %d in %s", ancestor, number, description)
-                        .isTrue();
+            checkRule(number != ABORTED, site, "is aborted", number);
+            Header[] headers = record.headers();
+            checkRule(
+                    headers.length == 2 && headers[0].key().equals("source") && OriginHeader.find(headers).equals(Optional.of(records.get(number).coordinates())),
+                    site,
+                    "has wrong headers",
+                    number);
+            checkRule(allowsRepeats || !copy.passedNumbers.get(number), site, "is repeated or late", number);
+            copy.passedNumbers.set(number);
+            for (int ancestor = records.get(number).parent(); ancestor != NO_PARENT && !copy.passedNumbers.get(ancestor); ancestor = records.get(ancestor).parent()) {
+                copy.passedNumbers.set(ancestor);
+                checkRule(allowsSkips || compactedNumbers.contains(ancestor) || deletedNumbers.contains(ancestor), site, "is skipped", ancestor);
             }
+        }
+        copy.uncheckedRecords.clear();
+    }
+
+    private void checkRule(boolean satisfied, ThreeSiteFixture.Site site, String violation, int number) {
+        if (!satisfied) {
+            throw new AssertionError("Record %d %s in partition %d at %s: %s".formatted(number, violation, partition, site.name, getCopiedNumbers(site)));
         }
     }
 
@@ -212,10 +226,18 @@ final class OriginHistoryModel {
         return record.value().getInt(record.value().position());
     }
 
-    private Collection<LogRecord> readCopy(ThreeSiteFixture.Site site) {
-        NavigableMap<Long, LogRecord> copy = copiesBySite.computeIfAbsent(site.name, unused -> new TreeMap<>());
-        site.getLog(partition).getRecordHistory().forEach(record -> copy.put(record.offset(), record));
-        return copy.values();
+    private Copy readCopy(ThreeSiteFixture.Site site) {
+        Copy copy = copiesBySite.computeIfAbsent(site.name, unused -> new Copy());
+        for (LogBatch batch : site.getLog(partition).getBatches(copy.nextOffset, Integer.MAX_VALUE)) {
+            // A batch without a producer ID is another application's.
+            if (batch.producerId() >= 0) {
+                List<LogRecord> batchRecords = batch.readRecords();
+                copy.uncheckedRecords.addAll(batchRecords);
+                batchRecords.forEach(record -> copy.numbers.add(getNumber(record)));
+            }
+            copy.nextOffset = batch.lastOffset() + 1;
+        }
+        return copy;
     }
 
     private List<LogRecord> createRecords(int count) {

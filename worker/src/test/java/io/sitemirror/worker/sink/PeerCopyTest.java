@@ -218,7 +218,6 @@ class PeerCopyTest {
         loseNorth(10_000);
 
         assertHarborHas(15);
-        partition.ignoreCopyOffset(sites.east, 11);
     }
 
     @Test

@@ -1,5 +1,10 @@
 package io.sitemirror.worker.sink;
 
+import io.sitemirror.worker.testing.TestConfigs;
+import java.util.BitSet;
+import java.util.stream.LongStream;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.worker.sink.status.PartitionProblems;
@@ -36,11 +41,21 @@ class SurvivorSimulationTest {
 
     @Test
     void survivorsConvergeExactlyOnceAndInOrder() {
-        Seeds.runAll(100, seed -> {
+        Seeds.runAll(200, seed -> {
             try (Run run = new Run(new Random(new Random(seed).nextLong()))) {
                 run.runEpisodes();
             }
         });
+    }
+
+    @Test
+    void detectsSurvivorsThatDoNotAskEachOther() {
+        assertThatThrownBy(() -> LongStream.range(0, 20).forEach(seed -> {
+            try (Run run = new Run(new Random(seed))) {
+                run.sites.harbor.config.set(TestConfigs.createThreeSites("flows: [{from: north, to: harbor}]"));
+                run.runEpisodes();
+            }
+        })).hasMessageContaining("lacks");
     }
 
     private static final class Run implements AutoCloseable {
@@ -58,6 +73,7 @@ class SurvivorSimulationTest {
         private boolean delaysRequests;
         private boolean hasCompacted;
         private boolean hasLostTail;
+        private boolean hasTrimmed;
         private boolean hasRestored;
 
         /** Whether the episode has a fault after which a copy cannot get the records that only its peer holds. */
@@ -251,6 +267,16 @@ class SurvivorSimulationTest {
                         partition.compactCopy(site);
                     }
                 }
+                case 7 -> {
+                    long endOffset = site.getLog(partition.getIndex()).getEndOffset();
+                    // A copy that loses its last records has limits of its own; see SinkSimulationTest.
+                    if (endOffset > 300 && !hasLostTail && random.nextInt(4) == 0) {
+                        trace("copy at " + site.name + " is trimmed");
+                        hasTrimmed = true;
+                        fillPrevented = true;
+                        partition.trimCopy(site, random.nextLong(endOffset - 200));
+                    }
+                }
                 default -> {}
             }
         }
@@ -276,7 +302,7 @@ class SurvivorSimulationTest {
 
         /** Checks P8, and returns a description of the first violation or null. */
         private @Nullable String findMissingRecords(boolean originServes) {
-            // Compaction has removed the records that could show a restore, which a copy reports.
+            // Compaction or retention has removed the records that could show a restore, which a copy reports.
             boolean unverified = hasCompacted
                     && hasLostTail
                     && survivors.stream()
@@ -284,26 +310,19 @@ class SurvivorSimulationTest {
             fillPrevented |= unverified;
             for (int index = 0; index < PARTITION_COUNT; index++) {
                 OriginHistoryModel partition = partitions.get(index);
-                Set<Integer> expectedNumbers = new TreeSet<>();
+                BitSet expectedNumbers = new BitSet();
                 if (!fillPrevented) {
-                    int firstNumber = firstSharedNumbers[index];
-                    survivors.forEach(site -> expectedNumbers.addAll(partition.getCopiedNumbers(site)));
-                    expectedNumbers.removeIf(number -> number < firstNumber
-                            || partition.getCompactedNumbers().contains(number));
+                    survivors.forEach(site -> partition.getCopiedNumbers(site).forEach(expectedNumbers::set));
+                    expectedNumbers.clear(0, firstSharedNumbers[index]);
+partition.getCompactedNumbers().forEach(expectedNumbers::clear);
                 }
                 if (originServes) {
                     int closingNumber = closesEpisode ? partition.getRecordCount() - 1 : -1;
-                    List<Integer> originNumbers = partition.getOriginNumbers();
-                    expectedNumbers.addAll(
-                            unverified
-                                    ? originNumbers.stream()
-                                            .filter(number -> number == closingNumber)
-                                            .toList()
-                                    : originNumbers);
+                    partition.getOriginNumbers().stream().filter(number -> !unverified || number == closingNumber).forEach(expectedNumbers::set);
                 }
                 for (ThreeSiteFixture.Site site : survivors) {
-                    Set<Integer> missingNumbers = new TreeSet<>(expectedNumbers);
-                    partition.getCopiedNumbers(site).forEach(missingNumbers::remove);
+                    BitSet missingNumbers = (BitSet) expectedNumbers.clone();
+                    partition.getCopiedNumbers(site).forEach(missingNumbers::clear);
                     if (!missingNumbers.isEmpty()) {
                         return "Partition %d at %s lacks %s; problems: %s"
                                 .formatted(index, site.name, missingNumbers, site.getProblemKinds());
@@ -313,10 +332,10 @@ class SurvivorSimulationTest {
             return null;
         }
 
-        /** After a lost tail, the search for the last common record can end too early if compaction has removed that. */
+        /** After a lost tail, the search for the last common record can end too early if that has been removed. */
         private void checkCopies() {
             partitions.forEach(
-                    partition -> survivors.forEach(site -> partition.checkCopy(site, hasCompacted && hasLostTail)));
+                    partition -> survivors.forEach(site -> partition.checkCopy(site, (hasCompacted || hasTrimmed) && hasLostTail)));
         }
 
         private void trace(String event) {
