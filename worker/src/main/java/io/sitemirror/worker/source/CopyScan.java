@@ -207,6 +207,9 @@ final class CopyScan {
 
     /** A record that the origin has merely compacted is not served, because its tombstone may be gone too. */
     private boolean isLostAtOrigin(RecordFingerprint candidate, CopyRequest.Successor successor) {
+        if (!compacted && successor.record() != null) {
+            return !candidate.equals(successor.record());
+        }
         if (!successor.lacksRecord(candidate)) {
             return false;
         }

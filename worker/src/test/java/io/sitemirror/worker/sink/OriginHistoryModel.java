@@ -168,6 +168,14 @@ final class OriginHistoryModel {
                                 != record.coordinates().leaderEpoch());
     }
 
+    /** Returns whether {@code peer} has passed the last record of {@code target} after the origin had compacted it. */
+    boolean lacksCompactedLastRecord(ThreeSiteFixture.Site peer, ThreeSiteFixture.Site target) {
+        List<Integer> targetNumbers = getCopiedNumbers(target);
+        List<Integer> peerNumbers = getCopiedNumbers(peer);
+        int lastNumber = targetNumbers.isEmpty() ? NO_PARENT : targetNumbers.get(targetNumbers.size() - 1);
+        return compactedNumbers.contains(lastNumber) && !peerNumbers.contains(lastNumber) && peerNumbers.stream().anyMatch(number -> number > lastNumber);
+    }
+
     void compactCopy(ThreeSiteFixture.Site site) {
         var unused = getCopiedNumbers(site);
         site.getLog(partition).compactByKey();

@@ -310,6 +310,7 @@ class SurvivorSimulationTest {
             fillPrevented |= unverified;
             for (int index = 0; index < PARTITION_COUNT; index++) {
                 OriginHistoryModel partition = partitions.get(index);
+                fillPrevented |= partition.lacksCompactedLastRecord(sites.east, sites.harbor) || partition.lacksCompactedLastRecord(sites.harbor, sites.east);
                 BitSet expectedNumbers = new BitSet();
                 if (!fillPrevented) {
                     survivors.forEach(site -> partition.getCopiedNumbers(site).forEach(expectedNumbers::set));
