@@ -248,6 +248,7 @@ final class LegacyEngine implements ShardEngine {
 
     @Override
     public List<PositionState> takePositionsToExport() {
+        state.importedChanges.startExport();
         return exportBatcher.takeDuePositions(state.positionsToExport.drain(), scheduler.getNanoTime());
     }
 

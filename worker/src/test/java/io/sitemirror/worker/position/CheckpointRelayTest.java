@@ -27,6 +27,23 @@ class CheckpointRelayTest extends PositionScenario {
     }
 
     @Test
+    void advancesCrossAThirdSiteWithinTenSecondsWhileOnePathIsCut() {
+        mesh.advanceSeconds(5);
+        mesh.cutLink(north, harbor);
+        north.commitPosition(GROUP, ORIGIN, 110);
+        mesh.advanceSeconds(9);
+        assertPositions(110, 110, 110);
+
+        commitAndWait(north, 120);
+        assertPositions(120, 120, 120);
+
+        commitAndWait(north, 50);
+        mesh.restoreAll();
+        mesh.advanceSeconds(6);
+        assertPositions(50, 50, 50);
+    }
+
+    @Test
     void rebuiltSiteRegainsARewindThatOnlyOneSiteReceived() {
         mesh.cutLink(north, east);
         commitAndWait(north, 10);

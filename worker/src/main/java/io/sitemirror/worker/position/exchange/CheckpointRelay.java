@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The rules for a checkpoint that comes from another site than the one that made it: a site returns it to a source
- * that may have lost its state, and forwards it for a dark source. See journal/checkpoint-relay.md.
+ * that may have lost its state, and forwards it for a dark source or around a broken path. See journal/checkpoint-relay.md.
  */
 public final class CheckpointRelay {
     /** A target that lost a dark site at most this much earlier than the local site did has checkpoints within P5. */
@@ -26,6 +26,21 @@ public final class CheckpointRelay {
         String darkSite = findSharedDarkSite(shard, targetSite, targetSilenceMs);
         long silenceMs = shard.getMaxSilenceMs();
         return silenceMs == Long.MAX_VALUE || targetSilenceMs - silenceMs > MAX_SILENCE_DIFFERENCE_MS ? darkSite : null;
+    }
+
+    /** Returns the site to which only the target's path is broken, so that {@code shard} relays each change, or null. */
+    public static @Nullable String findBypassedSite(ExchangeShard shard, MirrorScope scope, ExportTarget target) {
+        String site = target.getDarkSite();
+        return scope.configuredSites().contains(site) && !site.equals(scope.site()) && !site.equals(target.getSite()) && shard.getMaxSilenceMs() <= MAX_SILENCE_DIFFERENCE_MS ? site : null;
+    }
+
+    /**
+     * Returns whether a target that has been silent for {@code targetSilenceMs} has all versions of {@code group}. Only
+     * such a group's advances are relayed around a broken path, because the result of merging a new version depends on
+     * the order of arrival.
+     */
+    public static boolean hasOnlyAdvanced(GroupState group, long targetSilenceMs, long nowNanos) {
+        return TimeUnit.NANOSECONDS.toMillis(nowNanos - group.versionImportNanos) > targetSilenceMs;
     }
 
     /**

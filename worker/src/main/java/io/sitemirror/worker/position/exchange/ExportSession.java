@@ -48,6 +48,7 @@ public final class ExportSession implements ConnectionHandler, ExportTarget {
     private boolean closed;
     private long pollNanos;
     private long targetSilenceMs;
+    private String targetDarkSite = "";
     private long updateNanos;
 
     public ExportSession(Connection connection, Scheduler clock, Runnable onSubscribed) {
@@ -66,6 +67,7 @@ public final class ExportSession implements ConnectionHandler, ExportTarget {
         } else if (request.hasPoll()) {
             pollPending = true;
             targetSilenceMs = request.getMaxSilenceMs();
+            targetDarkSite = request.getDarkSite();
             pollNanos = clock.getNanoTime();
         }
     }
@@ -118,6 +120,11 @@ public final class ExportSession implements ConnectionHandler, ExportTarget {
     @Override
     public long getMaxSilenceMs() {
         return targetSilenceMs;
+    }
+
+    @Override
+    public String getDarkSite() {
+        return targetDarkSite;
     }
 
     /** Answers the pending poll if there are changes or the connection has been idle. */

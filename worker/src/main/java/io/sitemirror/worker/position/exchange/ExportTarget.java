@@ -15,4 +15,7 @@ public interface ExportTarget {
 
     /** Returns the age of the worker's oldest complete import from any site, or the maximum if it lacks one. */
     long getMaxSilenceMs();
+
+    /** Returns the only site that the worker cannot reach, or an empty string. */
+    String getDarkSite();
 }

@@ -1,5 +1,8 @@
 package io.sitemirror.worker.position.exchange;
 
+import java.time.Duration;
+import java.util.Objects;
+
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.worker.position.model.Checkpoint;
 import io.sitemirror.worker.position.model.CheckpointVersion;
@@ -20,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Exports a {@link ShardState}, and relays the checkpoints that {@link CheckpointRelay} selects. */
 public final class LegacyExport implements ShardExport {
+    private static final long BYPASS_DELAY_NANOS = Duration.ofMillis(1_500).toNanos();
+
     /** The positions whose checkpoint of {@code darkSite} is still to be forwarded once. */
     private record RecentVersions(String darkSite, Set<PositionState> positions) {}
 
@@ -30,6 +35,8 @@ public final class LegacyExport implements ShardExport {
     private final Scheduler clock;
     private @Nullable String forwardedSite;
     private @Nullable RecentVersions recentVersions;
+    private @Nullable String bypassedSite;
+    private @Nullable Long bypassStartNanos;
 
     public LegacyExport(ExchangeShard shard, ShardState state, ExportTarget target, Scheduler clock) {
         this.shard = shard;
@@ -41,6 +48,7 @@ public final class LegacyExport implements ShardExport {
     @Override
     public void queueChanges(List<? extends ShardPosition> positions) {
         updateForwardedSite();
+        updateBypassedSite();
         state.presumedSeeds.recordPeerSilence(target.getSite(), target.getMaxSilenceMs());
         for (ShardPosition position : positions) {
             if (target.includesGroup(position.getGroupName())) {
@@ -97,6 +105,9 @@ public final class LegacyExport implements ShardExport {
                 encoder.addCheckpoint(position.group.name, origin, lost.toWire());
             }
             encodeRelayedCheckpoint(encoder, position, origin, forwardedSite);
+            if (bypassedSite != null && CheckpointRelay.hasOnlyAdvanced(position.group, target.getMaxSilenceMs(), clock.getNanoTime())) {
+                encodeRelayedCheckpoint(encoder, position, origin, bypassedSite);
+            }
             if (recent != null && recent.positions().remove(position)) {
                 encodeRelayedCheckpoint(encoder, position, origin, recent.darkSite());
             }
@@ -117,6 +128,24 @@ public final class LegacyExport implements ShardExport {
         }
     }
 
+    /** A site that returns from an outage reaches this one and the target at slightly different times. */
+    private void updateBypassedSite() {
+        String site = CheckpointRelay.findBypassedSite(shard, state.getScope(), target);
+        long nowNanos = clock.getNanoTime();
+        if (site == null) {
+            bypassStartNanos = null;
+            bypassedSite = null;
+        } else if (bypassStartNanos == null) {
+            bypassStartNanos = nowNanos;
+        } else if (nowNanos - bypassStartNanos >= BYPASS_DELAY_NANOS) {
+            state.importedChanges.requestPositions().stream().filter(position -> target.includesGroup(position.getGroupName())).forEach(queue::add);
+            if (!site.equals(bypassedSite)) {
+                bypassedSite = site;
+                queueSnapshot(target::includesGroup);
+            }
+        }
+    }
+
     private void queueRecentVersions() {
         String darkSite = CheckpointRelay.findSharedDarkSite(shard, target.getSite(), target.getMaxSilenceMs());
         if (darkSite != null && recentVersions == null) {
@@ -133,6 +162,7 @@ public final class LegacyExport implements ShardExport {
     private void queuePosition(PositionState position) {
         if (target.isReturnRequested()
                 || forwardedSite != null
+                || bypassedSite != null
                 || position.findCheckpoint(state.getScope().site()) != null
                 || findLostCheckpoint(position) != null) {
             queue.add(position);

@@ -1,5 +1,7 @@
 package io.sitemirror.worker.position.exchange;
 
+import java.util.Objects;
+
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -232,6 +234,7 @@ public final class SiteImporter {
             pollNanos = scheduler.getNanoTime();
             connection.send(CheckpointRequest.newBuilder()
                     .setPoll(true)
+                    .setDarkSite(targets.values().stream().map(ExchangeShard::getDarkSite).filter(Objects::nonNull).findAny().orElse(""))
                     .setMaxSilenceMs(targets.values().stream()
                             .mapToLong(ExchangeShard::getMaxSilenceMs)
                             .max()

@@ -41,6 +41,7 @@ public final class ShardState {
     public final Map<String, GroupState> groups = new LinkedHashMap<>();
     public final PositionQueue positionsToConvert = new PositionQueue(Purpose.CONVERT);
     public final PositionQueue positionsToExport = new PositionQueue(Purpose.EXPORT);
+    public final ImportedChanges importedChanges = new ImportedChanges();
     public final PositionQueue positionsToTranslate = new PositionQueue(Purpose.TRANSLATE);
     public final PositionQueue clampedPositionsToStore = new PositionQueue(Purpose.STORE_CLAMPED);
     public final Set<PositionBlock> blocksToStore = new LinkedHashSet<>();
@@ -629,6 +630,7 @@ public final class ShardState {
 
     /** Merges a checkpoint of another site. */
     public void mergeCheckpoint(PositionState position, Checkpoint received) {
+        importedChanges.addPosition(position);
         replaceCheckpoint(
                 position,
                 recovery.recoverRemoteCheckpoint(position, received, position.findCheckpoint(received.getSite())));
