@@ -4,7 +4,6 @@ import io.sitemirror.testbed.bench.Experiment;
 import io.sitemirror.testbed.bench.SiteFaults;
 import io.sitemirror.testbed.bench.SurvivorFill;
 import io.sitemirror.testbed.checker.OutageLog;
-import io.sitemirror.testbed.launcher.Testbed;
 import java.time.Duration;
 import java.util.List;
 
@@ -76,17 +75,10 @@ final class NetworkFaults {
         moveGroupsAndRestartSite();
     }
 
-    /** The path stays cut until the records of both its ends have crossed the third site. */
+    /** The path stays cut until the records of both its ends have crossed the third site. It suspends no promise. */
     void cutPath() throws InterruptedException {
         String peer = drawPeer();
         context.printStep("cutting the path to " + peer);
-        context.experiment
-                .getChecker()
-                .getOutages()
-                .beginPathCut(
-                        Testbed.SITES.indexOf(context.site),
-                        Testbed.SITES.indexOf(peer),
-                        context.experiment.getTimeMs());
         context.testbed.cutDirection(context.site, peer);
         context.testbed.cutDirection(peer, context.site);
         context.waitRandomTime(MIN_OUTAGE_MS, 2 * MIN_OUTAGE_MS);
@@ -95,7 +87,8 @@ final class NetworkFaults {
                     + SurvivorFill.waitForRecords(context.experiment, origin).describe());
         }
         context.waitRandomTime(0, MAX_OUTAGE_MS / 2);
-        healLinks();
+        context.printStep("healing the path");
+        context.testbed.healSite(peer);
     }
 
     private String drawPeer() {

@@ -173,6 +173,11 @@ final class LegacyEngine implements ShardEngine {
     }
 
     @Override
+    public void importAdvance(String sender, CheckpointDecoder.Row row) {
+        inbox.addRelayedAdvance(row.group(), row.partition(), Checkpoint.fromWire(row.checkpoint()));
+    }
+
+    @Override
     public void importRow(String sender, CheckpointDecoder.Row row) {
         Checkpoint checkpoint = Checkpoint.fromWire(row.checkpoint());
         if (checkpoint.getSite().equals(sender)) {

@@ -28,7 +28,6 @@ class CheckpointRelayTest extends PositionScenario {
 
     @Test
     void advancesCrossAThirdSiteWithinTenSecondsWhileOnePathIsCut() {
-        mesh.advanceSeconds(5);
         mesh.cutLink(north, harbor);
         north.commitPosition(GROUP, ORIGIN, 110);
         mesh.advanceSeconds(9);
@@ -36,6 +35,11 @@ class CheckpointRelayTest extends PositionScenario {
 
         commitAndWait(north, 120);
         assertPositions(120, 120, 120);
+        east.killWorkers();
+        east.restoreWorkers();
+        north.commitPosition(GROUP, ORIGIN, 130);
+        mesh.advanceSeconds(9);
+        assertPositions(130, 130, 130);
 
         commitAndWait(north, 50);
         mesh.restoreAll();

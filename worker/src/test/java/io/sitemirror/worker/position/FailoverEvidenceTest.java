@@ -121,6 +121,7 @@ class FailoverEvidenceTest extends PositionScenario {
                 List.of(new OriginGap(new OriginPosition(topicId, 0, 900), new OriginPosition(topicId, 0, 500)));
 
         assertThat(runFailover(harbor, null).state()).isEqualTo(expected);
+        assertThat(runFailover(harbor, "north").state()).isEqualTo(expected);
     }
 
     @ParameterizedTest

@@ -46,42 +46,6 @@ class OpenRecordBugsTest extends LinkedSinkScenario {
     }
 
     @Test
-    void laggingTargetGetsTheRecordsThatOnlyAnotherTargetHolds() {
-        copyFirstRecord("delete");
-        appendRecord(1, VALUE);
-        SinkFixture otherTarget = new SinkFixture(lane.simulation, new Random(1), 1, 1);
-        RemoteTopic topic = target.catalog.get().remoteTopics().get(SinkFixture.COPY);
-        otherTarget.catalog.set(new TopicCatalog(
-                true,
-                Map.of(),
-                Map.of(
-                        topic.name(),
-                        new RemoteTopic(
-                                topic.origin(),
-                                topic.name(),
-                                otherTarget.getLog(0).getTopicId(),
-                                1,
-                                1_000,
-                                true)),
-                Map.of()));
-        otherTarget.feedFactory = process -> lane.feed;
-        SinkFixture.Worker otherOwner = otherTarget.startOwner();
-        otherTarget.advanceMillis(5_000);
-        otherOwner.task().close();
-        assertThat(otherTarget.getCopiedHeaders(0)).hasSize(2);
-
-        createTopic("delete");
-        runSink();
-
-        expectFailure(
-                "records-only-at-another-target",
-                "lagging copy",
-                () -> assertThat(target.getCopiedHeaders(0))
-                        .as("lagging copy")
-                        .isEqualTo(otherTarget.getCopiedHeaders(0)));
-    }
-
-    @Test
     void noEntryBeforeABackfilledRecordHasALaterTimestamp() {
         copyFirstRecord("delete");
         long offset = copy.getRecordHistory().get(0).offset();

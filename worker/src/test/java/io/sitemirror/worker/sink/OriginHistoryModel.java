@@ -1,12 +1,8 @@
 package io.sitemirror.worker.sink;
 
-import io.sitemirror.worker.kafka.fetch.LogBatch;
-import java.util.BitSet;
-
-import static org.assertj.core.api.Assertions.assertThat;
-
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.worker.kafka.ProducerIdentity;
+import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.kafka.produce.ProduceBatch;
 import io.sitemirror.worker.offsetsync.store.SyncTopic;
@@ -14,7 +10,7 @@ import io.sitemirror.worker.sink.status.PartitionProblems;
 import io.sitemirror.worker.testing.SimulatedLog;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -173,7 +169,9 @@ final class OriginHistoryModel {
         List<Integer> targetNumbers = getCopiedNumbers(target);
         List<Integer> peerNumbers = getCopiedNumbers(peer);
         int lastNumber = targetNumbers.isEmpty() ? NO_PARENT : targetNumbers.get(targetNumbers.size() - 1);
-        return compactedNumbers.contains(lastNumber) && !peerNumbers.contains(lastNumber) && peerNumbers.stream().anyMatch(number -> number > lastNumber);
+        return compactedNumbers.contains(lastNumber)
+                && !peerNumbers.contains(lastNumber)
+                && peerNumbers.stream().anyMatch(number -> number > lastNumber);
     }
 
     void compactCopy(ThreeSiteFixture.Site site) {
@@ -210,15 +208,24 @@ final class OriginHistoryModel {
             checkRule(number != ABORTED, site, "is aborted", number);
             Header[] headers = record.headers();
             checkRule(
-                    headers.length == 2 && headers[0].key().equals("source") && OriginHeader.find(headers).equals(Optional.of(records.get(number).coordinates())),
+                    headers.length == 2
+                            && headers[0].key().equals("source")
+                            && OriginHeader.find(headers)
+                                    .equals(Optional.of(records.get(number).coordinates())),
                     site,
                     "has wrong headers",
                     number);
             checkRule(allowsRepeats || !copy.passedNumbers.get(number), site, "is repeated or late", number);
             copy.passedNumbers.set(number);
-            for (int ancestor = records.get(number).parent(); ancestor != NO_PARENT && !copy.passedNumbers.get(ancestor); ancestor = records.get(ancestor).parent()) {
+            for (int ancestor = records.get(number).parent();
+                    ancestor != NO_PARENT && !copy.passedNumbers.get(ancestor);
+                    ancestor = records.get(ancestor).parent()) {
                 copy.passedNumbers.set(ancestor);
-                checkRule(allowsSkips || compactedNumbers.contains(ancestor) || deletedNumbers.contains(ancestor), site, "is skipped", ancestor);
+                checkRule(
+                        allowsSkips || compactedNumbers.contains(ancestor) || deletedNumbers.contains(ancestor),
+                        site,
+                        "is skipped",
+                        ancestor);
             }
         }
         copy.uncheckedRecords.clear();
@@ -226,7 +233,8 @@ final class OriginHistoryModel {
 
     private void checkRule(boolean satisfied, ThreeSiteFixture.Site site, String violation, int number) {
         if (!satisfied) {
-            throw new AssertionError("Record %d %s in partition %d at %s: %s".formatted(number, violation, partition, site.name, getCopiedNumbers(site)));
+            throw new AssertionError("Record %d %s in partition %d at %s: %s"
+                    .formatted(number, violation, partition, site.name, getCopiedNumbers(site)));
         }
     }
 

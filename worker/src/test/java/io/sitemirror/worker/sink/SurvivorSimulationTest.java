@@ -1,20 +1,17 @@
 package io.sitemirror.worker.sink;
 
-import io.sitemirror.worker.testing.TestConfigs;
-import java.util.BitSet;
-import java.util.stream.LongStream;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sitemirror.worker.sink.status.PartitionProblems;
 import io.sitemirror.worker.testing.Seeds;
+import io.sitemirror.worker.testing.TestConfigs;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -51,11 +48,12 @@ class SurvivorSimulationTest {
     @Test
     void detectsSurvivorsThatDoNotAskEachOther() {
         assertThatThrownBy(() -> LongStream.range(0, 20).forEach(seed -> {
-            try (Run run = new Run(new Random(seed))) {
-                run.sites.harbor.config.set(TestConfigs.createThreeSites("flows: [{from: north, to: harbor}]"));
-                run.runEpisodes();
-            }
-        })).hasMessageContaining("lacks");
+                    try (Run run = new Run(new Random(seed))) {
+                        run.sites.harbor.config.set(TestConfigs.createThreeSites("flows: [{from: north, to: harbor}]"));
+                        run.runEpisodes();
+                    }
+                }))
+                .hasMessageContaining("lacks");
     }
 
     private static final class Run implements AutoCloseable {
@@ -310,16 +308,19 @@ class SurvivorSimulationTest {
             fillPrevented |= unverified;
             for (int index = 0; index < PARTITION_COUNT; index++) {
                 OriginHistoryModel partition = partitions.get(index);
-                fillPrevented |= partition.lacksCompactedLastRecord(sites.east, sites.harbor) || partition.lacksCompactedLastRecord(sites.harbor, sites.east);
+                fillPrevented |= partition.lacksCompactedLastRecord(sites.east, sites.harbor)
+                        || partition.lacksCompactedLastRecord(sites.harbor, sites.east);
                 BitSet expectedNumbers = new BitSet();
                 if (!fillPrevented) {
                     survivors.forEach(site -> partition.getCopiedNumbers(site).forEach(expectedNumbers::set));
                     expectedNumbers.clear(0, firstSharedNumbers[index]);
-partition.getCompactedNumbers().forEach(expectedNumbers::clear);
+                    partition.getCompactedNumbers().forEach(expectedNumbers::clear);
                 }
                 if (originServes) {
                     int closingNumber = closesEpisode ? partition.getRecordCount() - 1 : -1;
-                    partition.getOriginNumbers().stream().filter(number -> !unverified || number == closingNumber).forEach(expectedNumbers::set);
+                    partition.getOriginNumbers().stream()
+                            .filter(number -> !unverified || number == closingNumber)
+                            .forEach(expectedNumbers::set);
                 }
                 for (ThreeSiteFixture.Site site : survivors) {
                     BitSet missingNumbers = (BitSet) expectedNumbers.clone();
@@ -335,8 +336,8 @@ partition.getCompactedNumbers().forEach(expectedNumbers::clear);
 
         /** After a lost tail, the search for the last common record can end too early if that has been removed. */
         private void checkCopies() {
-            partitions.forEach(
-                    partition -> survivors.forEach(site -> partition.checkCopy(site, (hasCompacted || hasTrimmed) && hasLostTail)));
+            partitions.forEach(partition ->
+                    survivors.forEach(site -> partition.checkCopy(site, (hasCompacted || hasTrimmed) && hasLostTail)));
         }
 
         private void trace(String event) {

@@ -7,6 +7,7 @@ import io.sitemirror.worker.offsetsync.OriginGap;
 import io.sitemirror.worker.position.commit.TranslationPlanner;
 import io.sitemirror.worker.position.model.Checkpoint;
 import io.sitemirror.worker.position.model.CheckpointVersion;
+import io.sitemirror.worker.position.state.GroupState;
 import io.sitemirror.worker.position.state.PositionState;
 import io.sitemirror.worker.position.state.ShardState;
 import java.util.LinkedHashMap;
@@ -67,6 +68,18 @@ public final class CheckpointInbox {
             // This starts the lookups, which then overlap with the wait for the marker.
             markReusedEpoch(position, checkpoint);
             relayed.add(new Relayed(position, checkpoint));
+        }
+    }
+
+    /** Merges a relayed checkpoint if it advances a known version. The result of a new version would depend on its route. */
+    public void addRelayedAdvance(String groupName, TopicPartition partition, Checkpoint checkpoint) {
+        GroupState group = state.groups.get(groupName);
+        PositionState position = group == null ? null : group.positions.get(partition);
+        if (position != null
+                && position.getUnmergedCheckpointCount() == 0
+                && checkpoint.version().equals(position.findVersion(checkpoint.getSite()))
+                && CheckpointRelay.isNewer(state.getScope(), position, checkpoint)) {
+            mergeCheckpoint(position, checkpoint);
         }
     }
 

@@ -31,16 +31,12 @@ public final class CheckpointRelay {
     /** Returns the site to which only the target's path is broken, so that {@code shard} relays each change, or null. */
     public static @Nullable String findBypassedSite(ExchangeShard shard, MirrorScope scope, ExportTarget target) {
         String site = target.getDarkSite();
-        return scope.configuredSites().contains(site) && !site.equals(scope.site()) && !site.equals(target.getSite()) && shard.getMaxSilenceMs() <= MAX_SILENCE_DIFFERENCE_MS ? site : null;
-    }
-
-    /**
-     * Returns whether a target that has been silent for {@code targetSilenceMs} has all versions of {@code group}. Only
-     * such a group's advances are relayed around a broken path, because the result of merging a new version depends on
-     * the order of arrival.
-     */
-    public static boolean hasOnlyAdvanced(GroupState group, long targetSilenceMs, long nowNanos) {
-        return TimeUnit.NANOSECONDS.toMillis(nowNanos - group.versionImportNanos) > targetSilenceMs;
+        return scope.configuredSites().contains(site)
+                        && !site.equals(scope.site())
+                        && !site.equals(target.getSite())
+                        && shard.getMaxSilenceMs() <= MAX_SILENCE_DIFFERENCE_MS
+                ? site
+                : null;
     }
 
     /**

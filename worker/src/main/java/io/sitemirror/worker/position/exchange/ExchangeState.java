@@ -10,6 +10,11 @@ public interface ExchangeState {
     /** Merges a row that a worker of {@code sender} has sent. Its checkpoint can be that of any site. */
     void importRow(String sender, CheckpointDecoder.Row row);
 
+    /** Like {@link #importRow}, for a row that {@code sender} relays around a broken path. It may be ignored unless it has a known version. */
+    default void importAdvance(String sender, CheckpointDecoder.Row row) {
+        importRow(sender, row);
+    }
+
     /** Returns whether this state derives seeds and deletions from {@link #importFacts}. */
     default boolean acceptsFacts() {
         return false;

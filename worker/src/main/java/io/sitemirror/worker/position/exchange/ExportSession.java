@@ -153,6 +153,11 @@ public final class ExportSession implements ConnectionHandler, ExportTarget {
         pollPending = false;
         updateNanos = encoder.isFull() ? updateNanos : nowNanos;
         connection.send(Unpooled.wrappedBuffer(MessageCompression.compress(encoder.finishUpdate()
+                .setBypassedSite(exports.values().stream()
+                        .map(ShardExport::getBypassedSite)
+                        .filter(Objects::nonNull)
+                        .findAny()
+                        .orElse(""))
                 .setSendTimeMs(clock.getCurrentTimeMillis())
                 .setCompleteShards(ByteString.copyFrom(completeShards.toByteArray()))
                 .setCompleteAfterMs(Math.floorDiv(completeNanos - pollNanos, 1_000_000L))

@@ -1,8 +1,5 @@
 package io.sitemirror.worker.position.exchange;
 
-import java.time.Duration;
-import java.util.Objects;
-
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.worker.position.model.Checkpoint;
 import io.sitemirror.worker.position.model.CheckpointVersion;
@@ -13,6 +10,7 @@ import io.sitemirror.worker.position.state.PositionState;
 import io.sitemirror.worker.position.state.ShardState;
 import io.sitemirror.worker.position.wire.CheckpointEncoder;
 import io.sitemirror.worker.runtime.Scheduler;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -67,6 +65,11 @@ public final class LegacyExport implements ShardExport {
     }
 
     @Override
+    public @Nullable String getBypassedSite() {
+        return bypassedSite;
+    }
+
+    @Override
     public boolean isEmpty() {
         return queue.isEmpty();
     }
@@ -105,9 +108,7 @@ public final class LegacyExport implements ShardExport {
                 encoder.addCheckpoint(position.group.name, origin, lost.toWire());
             }
             encodeRelayedCheckpoint(encoder, position, origin, forwardedSite);
-            if (bypassedSite != null && CheckpointRelay.hasOnlyAdvanced(position.group, target.getMaxSilenceMs(), clock.getNanoTime())) {
-                encodeRelayedCheckpoint(encoder, position, origin, bypassedSite);
-            }
+            encodeRelayedCheckpoint(encoder, position, origin, bypassedSite);
             if (recent != null && recent.positions().remove(position)) {
                 encodeRelayedCheckpoint(encoder, position, origin, recent.darkSite());
             }
@@ -138,7 +139,9 @@ public final class LegacyExport implements ShardExport {
         } else if (bypassStartNanos == null) {
             bypassStartNanos = nowNanos;
         } else if (nowNanos - bypassStartNanos >= BYPASS_DELAY_NANOS) {
-            state.importedChanges.requestPositions().stream().filter(position -> target.includesGroup(position.getGroupName())).forEach(queue::add);
+            state.importedChanges.requestPositions().stream()
+                    .filter(position -> target.includesGroup(position.getGroupName()))
+                    .forEach(queue::add);
             if (!site.equals(bypassedSite)) {
                 bypassedSite = site;
                 queueSnapshot(target::includesGroup);

@@ -1,7 +1,5 @@
 package io.sitemirror.worker.position.exchange;
 
-import java.util.Objects;
-
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -25,6 +23,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -184,7 +183,9 @@ public final class SiteImporter {
             }
             for (CheckpointDecoder.Row row : rows) {
                 ExchangeShard target = findTarget(row.group());
-                if (target != null) {
+                if (target != null && row.checkpoint().version().site().equals(update.getBypassedSite())) {
+                    target.getState().importAdvance(sourceSite, row);
+                } else if (target != null) {
                     target.getState().importRow(sourceSite, row);
                 }
             }
@@ -234,7 +235,11 @@ public final class SiteImporter {
             pollNanos = scheduler.getNanoTime();
             connection.send(CheckpointRequest.newBuilder()
                     .setPoll(true)
-                    .setDarkSite(targets.values().stream().map(ExchangeShard::getDarkSite).filter(Objects::nonNull).findAny().orElse(""))
+                    .setDarkSite(targets.values().stream()
+                            .map(ExchangeShard::getDarkSite)
+                            .filter(Objects::nonNull)
+                            .findAny()
+                            .orElse(""))
                     .setMaxSilenceMs(targets.values().stream()
                             .mapToLong(ExchangeShard::getMaxSilenceMs)
                             .max()

@@ -74,8 +74,12 @@ public record FailoverAssessment(
                         || sourceEnds.stream()
                                 .anyMatch(end -> end.getTopic().equals(topic)
                                         && mayEndBefore(targetEnds.get(getPartition(end)), end)));
+        // A site that is no source of the move can hold records that the target lacks.
+        List<GroupSummary> holders = summaries.stream()
+                .filter(summary -> !summary.getSite().equals(target))
+                .toList();
         List<String> unfinishedTopics = Stream.of(
-                        deletedTopics, findShorterFormerTopics(reported, remotes), findLostTails(reported, remotes))
+                        deletedTopics, findShorterFormerTopics(reported, holders), findLostTails(reported, holders))
                 .flatMap(Function.identity())
                 .distinct()
                 .sorted()
