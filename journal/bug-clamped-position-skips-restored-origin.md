@@ -46,3 +46,8 @@ The target cannot tell this from a cut without a restore: the coordinates are eq
 A fix needs a comparison of records between two copies, which was not built.
 
 The marks also assume that the backup had the epoch before that of the lost commit.
+
+## With history IDs
+
+In the group state machine, a checkpoint carries its [history ID](history-ids.md), and `RestoreInBacklogTest.positionOfACutOffThirdSitePassesNoNewRecord` passes. The position that is published for the interceptor has no ID, so it must be lowered
+to the point of divergence. `recordFilterDropsNoNewRecord` is expected to fail on that engine until it is.

@@ -51,5 +51,8 @@ remaining interval, and was rejected on paper: it would suspend 50,000 conversio
 
 The setting is read when the commit is judged. An operator who disables it directly after an automatic unclean election defeats the proof.
 
-On three real sites with one broker each, `023d4171` translated 12 of 12 such commits exactly after a `SIGKILL` of the broker, 3 s after the topics were copied. The one failure in six runs that an independent test reported was not reproduced.
-A restart before the first sample would explain it.
+On three real sites with one broker each, `023d4171` translated 12 of 12 such commits exactly after a `SIGKILL` of the broker, 3 s after the topics were copied. An independent test had reported one failure in six runs.
+
+That failure appears if the only broker restarts before a worker has first sampled the new topic. With the fixes above and a `SIGTERM`, two of two commits stayed at 100 when the restart directly followed the topic's first records, and two of two
+were exact when it followed their copy. `a6ff76c` has the same rule, so this is probably no regression; it was not run. It stays open: with one replica and no sample, nothing distinguishes that commit from one in a lost tail.
+With three brokers, the commit was exact although no worker ran during the election.

@@ -29,10 +29,23 @@ would copy that whole epoch again. An epoch gets an ID only once it has a record
 - The first incarnation rule compared only lost entries with their replacements. The property test found that an entry in its predecessor's epoch needs a higher number too.
 - A segment first got the origin's head with every event. If its end has no ID, the origin may still reject its last record, so the head now waits for the first block.
 - Progress counted as proof of a copy's end where no verdict was possible. It may consist of lost records, and the rule is deleted. Such a position now waits until the copy reaches its epoch, if the origin sends no IDs.
+- Once the IDs had selected a position's segment, the earlier segments were left to the search by coordinates. It took a position in an empty replacement, and a gap of another tail with the same epoch, for having read a lost tail.
+  `RestoredOriginSimulationTest` found that in 2 of its first 100 histories; a first patch left 5 of 400. `HistoryMatch.findUnreadTails` now decides by IDs, and 600 histories pass.
 
 ## Tests
 
-`OriginHistoryTest` compares the order with explicit sets of records. `HistoryIdTest` and `HistorySimulationTest` run the production source, sink and syncs.
+`OriginHistoryTest` compares the order with explicit sets of records. `HistoryIdTest` and `HistorySimulationTest` run the production source, sink and syncs, and
+`RestoredOriginSimulationTest` adds the group state machine. On real brokers, an offline backup was restored, and all new records were deleted before a worker started. The target reported `origin_diverged` and `offsets_deleted`, and had no record twice.
+
+## What remains
+
+| Item | Next step |
+|---|---|
+| Only the group state machine puts IDs into checkpoints | When it is the only engine, delete `markReusedEpoch`, `OriginReturns` and the `CopyEnd` verdicts. `withPassedGaps` and `limitAmbiguousTranslation` still serve positions without an ID. |
+| The unclamped position for the interceptor has no ID | Lower it with `LogView.findRetainedEnd` when the history changes, also while the group has members |
+| A gap has no ID | Its start counts only if one history fits it, so restoring one backup twice can repeat a tail |
+| A peer's copy sends no IDs | Send the segment's chain with `CopyFound` |
+| A restore within one leader epoch keeps its ID and incarnation | None known; see the first wrong guess |
 
 ## Cost
 

@@ -6,7 +6,9 @@ import io.sitemirror.client.OriginPartition;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
+import io.sitemirror.worker.offsetsync.OriginHistories;
 import io.sitemirror.worker.offsetsync.SimulatedOffsetSyncs;
+import io.sitemirror.worker.offsetsync.store.SyncTopic;
 import io.sitemirror.worker.progress.SimulatedProgress;
 import io.sitemirror.worker.sink.SimulatedSink;
 import io.sitemirror.worker.status.CheckpointStatus;
@@ -46,7 +48,7 @@ final class CopyingSite extends AbstractSite {
     /** Whether a stream reports a divergence if its position is beyond the end of its leader epoch. */
     boolean feedValidatesEpoch;
 
-    /** Whether no records arrive, as in a backlog. Checkpoints still do. */
+    /** Whether no records arrive, as in a backlog. Checkpoints and history IDs still do. */
     boolean feedStalled;
 
     /** Whether the leader publishes no new catalog. */
@@ -64,6 +66,7 @@ final class CopyingSite extends AbstractSite {
     private final Map<String, Map<Integer, AdoptedPrefix>> adoptedPrefixes = new HashMap<>();
     private final SimulatedProgress progress = new SimulatedProgress();
     private final Map<Worker, Supplier<List<CheckpointStatus>>> reportedStatus = new HashMap<>();
+    private final Map<Worker, OriginHistories> histories = new HashMap<>();
     private final CopyingMesh mesh;
 
     CopyingSite(CopyingMesh mesh, String name) {
@@ -88,6 +91,11 @@ final class CopyingSite extends AbstractSite {
                 catalog,
                 worker.problems);
         syncs.epochMonitor.start(catalog);
+        if (engine != EngineChoice.LEGACY) {
+            syncs.histories.start();
+            syncs.histories.setLeaderCheck(() -> worker.membership.isLeaderOf(name));
+            histories.put(worker, syncs.histories);
+        }
         // A real client refreshes its metadata when a broker rejects the leader epoch of a periodic lookup.
         worker.process.scheduleRepeatedly(Duration.ofSeconds(5), syncs::requestUpdate);
         reportedStatus.put(
@@ -111,6 +119,23 @@ final class CopyingSite extends AbstractSite {
                 .filter(Worker::isAlive)
                 .allMatch(worker -> createAssignment()
                         .equals(worker.membership.getAssignments().get().get(name)));
+    }
+
+    /** Returns the history IDs of a live worker, or null if the site's workers assign none. */
+    @Nullable
+    OriginHistories findHistories() {
+        return workers.stream()
+                .filter(Worker::isAlive)
+                .findFirst()
+                .map(histories::get)
+                .orElse(null);
+    }
+
+    /** Returns the task that rolls the stored history IDs back to their present state, as a restore of this site does. */
+    Runnable backUpHistories() {
+        SimulatedLog log = cluster.getLog(SyncTopic.HISTORIES);
+        long endOffset = log == null ? 0 : log.getEndOffset();
+        return log == null ? () -> {} : () -> log.truncate(endOffset);
     }
 
     boolean hasLiveWorker() {

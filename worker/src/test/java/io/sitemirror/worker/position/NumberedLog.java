@@ -144,7 +144,7 @@ final class NumberedLog {
                 new Header[0]);
     }
 
-    private static int decodeIndex(LogRecord record) {
+    static int decodeIndex(LogRecord record) {
         return record.value().getInt(record.value().position());
     }
 }

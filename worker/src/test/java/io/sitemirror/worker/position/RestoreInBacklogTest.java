@@ -18,6 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** North is backed up offline, and restored before any copy has a later record. Both histories continue in leader epoch 1. */
+@BothEngines
 class RestoreInBacklogTest {
     private static final String GROUP = "billing";
     private static final OriginPartition PARTITION = new OriginPartition("north", "orders", 0);
@@ -48,7 +49,7 @@ class RestoreInBacklogTest {
     /** Harbor's copy ends before the backup does. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void recordFilterDropsNoNewRecord(boolean runsAtHarbor) {
+    void recordFilterDropsNoNewRecord(boolean runsAtHarbor) throws Exception {
         CopyingSite harbor = mesh.getSite("harbor");
         north.addPartition(PARTITION.topic());
         mesh.advanceSeconds(8);
@@ -65,7 +66,14 @@ class RestoreInBacklogTest {
         north.restoreWorkers();
         mesh.advanceSeconds(15);
 
-        assertThat(harbor.readUnclampedOffset(GROUP)).isEqualTo(backupEndOffset);
+        KnownBug.Assertion assertion = () -> assertThat(harbor.readUnclampedOffset(GROUP))
+                .as("unclamped offset")
+                .isEqualTo(backupEndOffset);
+        if (EngineChoice.getDefault() != EngineChoice.LEGACY) {
+            KnownBug.expectFailure("clamped-position-skips-restored-origin", "unclamped offset", assertion);
+        } else {
+            assertion.run();
+        }
     }
 
     @Test
@@ -94,6 +102,11 @@ class RestoreInBacklogTest {
         north.findLog(PARTITION).log.electLeader();
         resumeCopying(0);
 
+        if (EngineChoice.getDefault() != EngineChoice.LEGACY) {
+            assertThat(mesh.sites).map(this::fetchIndex).containsOnly(backupEndIndex);
+            return;
+        }
+        // Without history IDs, the other sites cannot locate the restore.
         assertThat(mesh.sites).map(this::fetchIndex).containsExactly(backupEndIndex, clampedIndex, clampedIndex);
         assertThat(mesh.sites)
                 .noneMatch(site -> new SimulatedCommands(mesh).runFailover(site, GROUP, Duration.ofSeconds(15)));
@@ -118,7 +131,7 @@ class RestoreInBacklogTest {
         mesh.getSite("harbor").feedStalled = false;
         mesh.advanceSeconds(60);
 
-        KnownBug.expectFailure(
+        EngineChoice.expectLegacyFailure(
                 "clamped-position-skips-restored-origin",
                 "record index",
                 () -> assertThat(fetchIndex(mesh.getSite("harbor")))
@@ -139,6 +152,7 @@ class RestoreInBacklogTest {
                 north.coordinator.getLog(GroupRecord.TOPIC, GROUP).getEndOffset();
         long originEndOffset = origin.log.getEndOffset();
         backupEndIndex = origin.getEndIndex();
+        Runnable restoreHistories = north.backUpHistories();
         origin.log.electLeader();
         north.restoreWorkers();
         return () -> {
@@ -146,6 +160,7 @@ class RestoreInBacklogTest {
             north.coordinator.truncateLog(GROUP, commitsEndOffset);
             stateLog.truncate(stateEndOffset);
             origin.restoreBackup(originEndOffset);
+            restoreHistories.run();
         };
     }
 

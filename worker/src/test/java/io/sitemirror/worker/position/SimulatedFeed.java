@@ -9,15 +9,20 @@ import io.sitemirror.worker.feed.OriginFeed;
 import io.sitemirror.worker.feed.OriginRecord;
 import io.sitemirror.worker.feed.RecordBlock;
 import io.sitemirror.worker.feed.TestRecords;
+import io.sitemirror.worker.history.OriginHistory;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
+import io.sitemirror.worker.offsetsync.OriginHistories;
 import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.runtime.Scheduler;
 import io.sitemirror.worker.testing.SimulatedLog;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
 
 /** Delivers the records of the other sites' logs to one worker's sink while the sites are connected. */
 record SimulatedFeed(CopyingMesh mesh, CopyingSite target, Scheduler process) implements OriginFeed {
@@ -42,6 +47,12 @@ record SimulatedFeed(CopyingMesh mesh, CopyingSite target, Scheduler process) im
         private OriginPosition position;
         private long caughtUpNanos = process.getNanoTime();
         private boolean started;
+        private @Nullable OriginHistories watchedHistories;
+        private Cancellable historyWatch = () -> {};
+        private boolean awaitsHistory;
+        private boolean cancelled;
+        private int maxLeaderEpoch = OriginPosition.UNKNOWN_EPOCH;
+        private @Nullable OriginHistory unsentHistory;
 
         PollingSubscription(
                 OriginPartition partition, OriginPosition position, FeedListener listener, boolean started) {
@@ -61,15 +72,50 @@ record SimulatedFeed(CopyingMesh mesh, CopyingSite target, Scheduler process) im
 
         @Override
         public void cancel() {
+            cancelled = true;
             timer.cancel();
+            historyWatch.cancel();
+        }
+
+        /** Subscribes again if the origin's worker has changed, and returns whether the stream may continue. */
+        private boolean deliverHistory(CopyingSite origin) {
+            OriginHistories histories = origin.findHistories();
+            if (!Objects.equals(histories, watchedHistories)) {
+                watchedHistories = histories;
+                historyWatch.cancel();
+                unsentHistory = null;
+                maxLeaderEpoch = OriginPosition.UNKNOWN_EPOCH;
+                OriginHistory known = histories == null ? null : listener.getHistory();
+                awaitsHistory = known != null;
+                if (known != null) {
+                    historyWatch = histories.watchHistory(
+                            new TopicIdPartition(position.topicId(), partition.toLocalPartition(origin.name)),
+                            known.listEntries(),
+                            process,
+                            history -> {
+                                awaitsHistory = false;
+                                unsentHistory = history;
+                                deliverBlock();
+                            });
+                }
+            }
+            OriginHistory history = unsentHistory;
+            unsentHistory = null;
+            if (history != null
+                    && history.getHead() != null
+                    && history.getHead().topicId().equals(position.topicId())) {
+                listener.onHistory(history.listEntries(), history.getHeadId());
+            }
+            return !awaitsHistory && !cancelled;
         }
 
         private void deliverBlock() {
             CopyingSite origin = mesh.getSite(partition.site());
-            if (target.feedStalled
-                    || !origin.hasLiveWorker()
+            if (!origin.hasLiveWorker()
                     || !mesh.isConnected(origin, target)
-                    || origin.cluster.getBrokers().isReadStalled(partition.toLocalPartition(origin.name))) {
+                    || origin.cluster.getBrokers().isReadStalled(partition.toLocalPartition(origin.name))
+                    || !deliverHistory(origin)
+                    || target.feedStalled) {
                 return;
             }
             if (!started) {
@@ -121,6 +167,12 @@ record SimulatedFeed(CopyingMesh mesh, CopyingSite target, Scheduler process) im
                 caughtUpNanos = process.getNanoTime();
             }
             if (!batches.isEmpty()) {
+                if (watchedHistories != null && position.leaderEpoch() > maxLeaderEpoch) {
+                    maxLeaderEpoch = position.leaderEpoch();
+                    watchedHistories.requireEpoch(
+                            new TopicIdPartition(position.topicId(), partition.toLocalPartition(origin.name)),
+                            maxLeaderEpoch);
+                }
                 listener.onBlock(
                         new RecordBlock(TestRecords.packRecords(records), "none", position, log.getEndOffset(), size));
             }

@@ -180,6 +180,17 @@ class HistoryIdTest {
     }
 
     @Test
+    void positionBeyondAReplacementWithoutRecordsPassesNoLostRecord() {
+        copyNextEpoch(5);
+        fixture.copy.setHealth(SimulatedLog.Health.BELOW_MIN_ISR);
+        fixture.restoreBackup(backup);
+        fixture.appendIdentifiedRecords(3);
+
+        assertThat(fixture.translateInCopy(fixture.commitAtOriginEnd(), 2))
+                .isEqualTo(new LocalPosition(fixture.getCopyOffset(5), Kind.BEFORE_GAP));
+    }
+
+    @Test
     void equalCoordinatesInALostTailAndItsReplacementTranslateExactly() {
         copyNextEpoch(3);
         HistoryPosition inTail = fixture.commitAtOriginEnd();

@@ -8,6 +8,7 @@ import io.sitemirror.worker.offsetsync.map.OffsetRange;
 import io.sitemirror.worker.offsetsync.map.Segment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
@@ -98,6 +99,22 @@ public final class GapSearch {
                 gapSearch.firstOffset =
                         Math.min(gapSearch.firstOffset, gapSearch.findUnreachedRecord(index, List.of(position)));
             }
+        }
+        return gapSearch.getResult(translation);
+    }
+
+    /**
+     * Like {@link #limitTranslation}, for lost tails that history IDs have identified.
+     *
+     * @param readEnds by segment index, the position up to which the group has read that segment
+     * @param minOffset the group has passed the records below this offset
+     */
+    public static @Nullable LocalPosition limitToTails(
+            CopySearch search, LocalPosition translation, Map<Integer, OriginPosition> readEnds, long minOffset) {
+        GapSearch gapSearch = new GapSearch(search, minOffset, null);
+        for (Map.Entry<Integer, OriginPosition> readEnd : readEnds.entrySet()) {
+            long offset = gapSearch.findUnreadRecord(readEnd.getValue(), readEnd.getKey());
+            gapSearch.firstOffset = Math.min(gapSearch.firstOffset, offset);
         }
         return gapSearch.getResult(translation);
     }

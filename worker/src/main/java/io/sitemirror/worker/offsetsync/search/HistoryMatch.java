@@ -4,8 +4,13 @@ import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.history.HistoryEntry;
 import io.sitemirror.worker.history.HistoryPosition;
 import io.sitemirror.worker.history.OriginHistory;
+import io.sitemirror.worker.offsetsync.OriginGap;
 import io.sitemirror.worker.offsetsync.map.OffsetMap;
 import io.sitemirror.worker.offsetsync.map.Segment;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,5 +50,46 @@ public record HistoryMatch(int segmentIndex, OriginPosition readEnd, boolean ext
             }
         }
         return best;
+    }
+
+    /**
+     * Returns, by index, the segments before the matching one in which the consumer has not read all records, each with
+     * the position up to which it has.
+     */
+    public Map<Integer, OriginPosition> findUnreadTails(
+            OffsetMap map, OriginHistory history, HistoryPosition position, @Nullable List<OriginGap> gaps) {
+        Map<Integer, OriginPosition> tails = new HashMap<>();
+        List<HistoryPosition> readEnds = segmentIndex == 0 ? List.of() : listReadEnds(history, position, gaps);
+        for (int index = 0; index < segmentIndex; index++) {
+            HistoryPosition end = map.identifyPosition(history, index, map.getSegmentEnd(index));
+            long offset = readEnds.stream()
+                    .mapToLong(readEnd -> history.findCommonEnd(readEnd, end))
+                    .max()
+                    .orElseThrow();
+            if (end.topicId().equals(position.topicId()) && offset < end.offset()) {
+                tails.put(index, history.findChainPosition(end.historyId(), end.topicId(), Math.max(0, offset)));
+            }
+        }
+        return tails;
+    }
+
+    /** A gap has no history ID. Its start counts only if exactly one history leaves that of {@code position} at its end. */
+    private static List<HistoryPosition> listReadEnds(
+            OriginHistory history, HistoryPosition position, @Nullable List<OriginGap> gaps) {
+        List<HistoryPosition> readEnds = new ArrayList<>(List.of(position));
+        for (OriginGap gap : gaps == null ? List.<OriginGap>of() : gaps) {
+            List<HistoryPosition> candidates = history.listEntries().stream()
+                    .filter(entry -> gap.isLostTail()
+                            && entry.topicId().equals(gap.start().topicId())
+                            && entry.leaderEpoch() == gap.start().leaderEpoch())
+                    .map(entry -> HistoryPosition.of(gap.start(), entry.id()))
+                    .filter(start ->
+                            history.findCommonEnd(start, position) == gap.end().offset())
+                    .toList();
+            if (candidates.size() == 1) {
+                readEnds.add(candidates.get(0));
+            }
+        }
+        return readEnds;
     }
 }

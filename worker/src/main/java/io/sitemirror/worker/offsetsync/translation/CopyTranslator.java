@@ -420,6 +420,14 @@ final class CopyTranslator extends PartitionTranslator implements TailProbe.List
             return findLocalPosition(position.toOriginPosition(), gaps, groupOffset, readEndOffset);
         }
         LocalPosition result = searchPosition(match.readEnd(), match, gaps, groupOffset, readEndOffset);
+        // Without an offset, a commit at the origin counts as having started after the lost tails.
+        if (result != null && (gaps != null || groupOffset != -1)) {
+            result = GapSearch.limitToTails(
+                    currentSearch,
+                    result,
+                    match.findUnreadTails(currentSearch.map(), history, position, gaps),
+                    gaps == null ? Math.max(0, groupOffset) : readEndOffset);
+        }
         if (result == null || match.readEnd().offset() == position.offset()) {
             return result;
         }

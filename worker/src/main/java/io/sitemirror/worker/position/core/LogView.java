@@ -49,6 +49,11 @@ public interface LogView {
     /** Returns whether {@code progress} is known to have reached {@code other} in one history of the origin. */
     boolean hasReached(Progress progress, Progress other);
 
+    /** Returns the position of {@code progress}, or the point of divergence if the origin is known to have lost that position. */
+    default OriginPosition findRetainedEnd(Progress progress) {
+        return progress.position();
+    }
+
     @Nullable
     Progress convertCommit(long offset, int leaderEpoch, long timestampMs, int staleEpoch, List<Progress> previous);
 

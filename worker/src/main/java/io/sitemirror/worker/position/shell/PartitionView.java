@@ -146,6 +146,15 @@ final class PartitionView implements LogView {
     }
 
     @Override
+    public OriginPosition findRetainedEnd(Progress progress) {
+        OriginHistory history = progress.historyId() == Progress.UNKNOWN_HISTORY
+                ? null
+                : notePending(offsets.findHistory(getPartition()));
+        OriginPosition end = history == null ? null : history.findRetainedEnd(toHistoryPosition(progress));
+        return end == null ? progress.position() : end;
+    }
+
+    @Override
     public @Nullable Progress convertCommit(
             long offset, int leaderEpoch, long timestampMs, int staleEpoch, List<Progress> previous) {
         ConvertedCommit commit = notePending(offsets.convertCommit(
