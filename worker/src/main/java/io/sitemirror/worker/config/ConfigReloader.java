@@ -81,15 +81,13 @@ public final class ConfigReloader {
         return exportsNoMore(next, current)
                 && (next.replication().syncAcls() || !current.replication().syncAcls())
                 && next.topics().overrides().equals(current.topics().overrides())
-                && next.replication()
-                                .deletionDelay()
-                                .compareTo(current.replication().deletionDelay())
-                        >= 0
-                && next.replication()
-                                .peerRetention()
-                                .compareTo(current.replication().peerRetention())
-                        >= 0
+                && deletesNoEarlier(next.replication(), current.replication())
                 && next.links().keySet().containsAll(current.links().keySet());
+    }
+
+    private static boolean deletesNoEarlier(ReplicationConfig next, ReplicationConfig current) {
+        return next.deletionDelay().compareTo(current.deletionDelay()) >= 0
+                && next.peerRetention().compareTo(current.peerRetention()) >= 0;
     }
 
     private static boolean isSubset(@Nullable List<FlowConfig> flows, @Nullable List<FlowConfig> otherFlows) {

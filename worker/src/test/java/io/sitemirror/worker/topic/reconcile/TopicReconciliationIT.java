@@ -26,6 +26,7 @@ import io.sitemirror.worker.topic.CopyLimits;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TrimPolicy;
+import io.sitemirror.worker.topic.admin.TopicAdmin;
 import io.sitemirror.worker.topic.catalog.CatalogEntry;
 import io.sitemirror.worker.topic.catalog.CatalogLog;
 import io.sitemirror.worker.topic.catalog.CatalogStore;
@@ -38,10 +39,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListOffsetsResult;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AccessControlEntry;
 import org.apache.kafka.common.acl.AclBinding;
@@ -261,6 +268,35 @@ class TopicReconciliationIT {
 
         assertThat(harbor.getStartOffset(copy)).isZero();
         assertThat(harbor.findProblems(copy)).isEmpty();
+    }
+
+    /** The log start of a tiered log is below its local segments, which the proxy simulates with offset 0. */
+    @Test
+    void recordSizeOmitsTheOffsetsInTieredStorage() {
+        TopicPartition partition = new TopicPartition("tiered-origin", 0);
+        Uuid topicId = harbor.createTopic(partition.topic(), 1);
+        for (int valueSize : List.of(1, 1, 1, 500_000)) {
+            harbor.produceRecord(partition.topic(), "application", topicId, valueSize);
+        }
+        getResult(harbor.admin
+                .deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(3)))
+                .all());
+        Admin tieredAdmin = (Admin) Proxy.newProxyInstance(
+                Admin.class.getClassLoader(),
+                new Class<?>[] {Admin.class},
+                (proxy, method, arguments) -> method.getName().equals("listOffsets")
+                                && ((Map<?, ?>) arguments[0]).get(partition) instanceof OffsetSpec.EarliestSpec
+                        ? new ListOffsetsResult(Map.of(
+                                partition,
+                                KafkaFuture.completedFuture(
+                                        new ListOffsetsResult.ListOffsetsResultInfo(0, -1, Optional.empty()))))
+                        : method.invoke(harbor.admin, arguments));
+
+        assertThat(new TopicAdmin(tieredAdmin, harbor.clients)
+                        .measureRecordSizes(Set.of(partition.topic()))
+                        .get(partition.topic()))
+                .singleElement()
+                .matches(size -> size >= 500_000);
     }
 
     @Test
