@@ -97,16 +97,15 @@ class CopyTrimmerIT {
 
     @Test
     void forwardedHeadersDoNotDeleteRetainedRecords() {
-        harbor.copyRecords(0, 10);
-        harbor.republishRecords(0, 5_000);
-        harbor.copyRecords(10, 20);
+        harbor.copyRecords(0, 3_000);
         harbor.republishRecords(0, 15_000);
-        harbor.copyOffsets(LongStream.range(10, 200).map(index -> index * 2));
+        harbor.copyRecords(3_000, 3_010);
+        harbor.copyRecords(3_020, 3_030);
         harbor.forgetRanges();
-        harbor.originStartOffset = 5;
+        harbor.originStartOffset = 2_500;
         harbor.trimAfter(Duration.ZERO);
 
-        assertThat(harbor.trimAfter(DELAY)).isEqualTo(5);
+        assertThat(harbor.trimAfter(DELAY)).isEqualTo(2_500);
     }
 
     @Test

@@ -3,7 +3,13 @@ package io.sitemirror.worker.sink;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginHeader;
+import io.sitemirror.client.OriginPartition;
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.config.StartPosition;
+import io.sitemirror.worker.feed.FeedListener;
+import io.sitemirror.worker.feed.FeedSubscription;
 import io.sitemirror.worker.feed.InferredTombstone;
+import io.sitemirror.worker.feed.OriginFeed;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.status.Problem;
@@ -22,6 +28,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.header.Header;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -81,6 +88,37 @@ class MissedTombstoneTest extends LinkedSinkScenario {
 
         assertThat(listInferredKeys()).containsExactly(1);
         assertThat(getLiveKeys(copy)).containsExactly(0, 2, 3);
+    }
+
+    @Test
+    void deletesAKeyWhoseTombstoneTheOriginRemovesAfterTheScan() {
+        appendRecord(1, VALUE);
+        runSink();
+        appendRecord(0, null);
+        appendRecord(1, null);
+        appendRecord(2, VALUE);
+        target.advanceMillis(Duration.ofMinutes(3).toMillis());
+        compactOrigin(3);
+        target.feedFactory = process -> new OriginFeed() {
+            private boolean scanned;
+
+            @Override
+            public FeedSubscription resume(OriginPartition partition, OriginPosition position, FeedListener listener) {
+                compactOrigin(scanned ? Long.MAX_VALUE : 0);
+                return lane.feed.resume(partition, position, listener);
+            }
+
+            @Override
+            public FeedSubscription start(
+                    OriginPartition partition, Uuid topicId, StartPosition start, FeedListener listener) {
+                scanned = true;
+                return lane.feed.start(partition, topicId, start, listener);
+            }
+        };
+
+        runSink();
+
+        assertThat(listInferredKeys()).containsExactly(0, 1);
     }
 
     /** The offsets of the tombstones are those of a marker and of a later leader epoch. */
