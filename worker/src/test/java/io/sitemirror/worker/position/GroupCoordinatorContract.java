@@ -130,7 +130,12 @@ abstract class GroupCoordinatorContract {
         waitUntil(() -> readSubscriptions().stream()
                 .noneMatch(part -> part.hasMembers() || !part.topics().isEmpty()));
         assertThat(resetOffset(2)).isTrue();
-        assertThat(readGroupRecords()).endsWith(new GroupRecord.OffsetCommit(group, partition, 2, -1, ""));
+        // The simulated coordinator stores no topic ID, like a broker before Kafka 4.3.
+        assertThat(readGroupRecords())
+                .last()
+                .usingRecursiveComparison()
+                .ignoringFields("topicId")
+                .isEqualTo(new GroupRecord.OffsetCommit(group, partition, 2, -1, ""));
     }
 
     @Test

@@ -108,9 +108,14 @@ class BrokerGroupWriterIT {
         await().atMost(TIMEOUT).until(() -> readSubscriptions().stream().noneMatch(Subscription::hasMembers));
         admin.deleteConsumerGroups(List.of(group)).all().get();
 
+        Uuid topicId = admin.describeTopics(List.of(partition.topic()))
+                .topicNameValues()
+                .get(partition.topic())
+                .get()
+                .topicId();
         assertThat(readGroupRecords())
                 .containsSubsequence(
-                        new GroupRecord.OffsetCommit(group, partition, 5, -1, "metadata"),
+                        new GroupRecord.OffsetCommit(group, partition, 5, -1, "metadata", topicId),
                         new GroupRecord.OffsetRemoval(group, partition));
         assertThat(readSubscriptions()).isEmpty();
     }
