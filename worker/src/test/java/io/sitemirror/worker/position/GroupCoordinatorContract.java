@@ -133,9 +133,11 @@ abstract class GroupCoordinatorContract {
         // The simulated coordinator stores no topic ID, like a broker before Kafka 4.3.
         assertThat(readGroupRecords())
                 .last()
-                .usingRecursiveComparison()
-                .ignoringFields("topicId")
-                .isEqualTo(new GroupRecord.OffsetCommit(group, partition, 2, -1, ""));
+                .isInstanceOfSatisfying(
+                        GroupRecord.OffsetCommit.class,
+                        commit -> assertThat(commit)
+                                .isEqualTo(
+                                        new GroupRecord.OffsetCommit(group, partition, 2, -1, "", commit.topicId())));
     }
 
     @Test
