@@ -220,7 +220,8 @@ final class CopyReader implements LogCursor, LogListener {
     private void openCursor(long startOffset) {
         closeCursor();
         fetchedEndOffset = startOffset;
-        cursor = reader.openCursor(copy, LogPosition.ofOffset(startOffset), IsolationLevel.READ_UNCOMMITTED, this);
+        // Copied records are in no transaction. This level shares the broker connections of the site's own topics.
+        cursor = reader.openCursor(copy, LogPosition.ofOffset(startOffset), IsolationLevel.READ_COMMITTED, this);
     }
 
     private void continueScan() {

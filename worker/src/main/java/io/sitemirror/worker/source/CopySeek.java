@@ -70,7 +70,7 @@ final class CopySeek implements LogListener, Cancellable {
             onResult.accept(startOffset);
         } else {
             probeOffset = startOffset + (endOffset - startOffset) / 2;
-            cursor = reader.openCursor(copy, LogPosition.ofOffset(probeOffset), IsolationLevel.READ_UNCOMMITTED, this);
+            cursor = reader.openCursor(copy, LogPosition.ofOffset(probeOffset), IsolationLevel.READ_COMMITTED, this);
         }
     }
 
@@ -87,7 +87,7 @@ final class CopySeek implements LogListener, Cancellable {
                 return;
             }
         }
-        if (chunk.nextPosition().offset() >= Math.min(endOffset, chunk.highWatermark())) {
+        if (chunk.nextPosition().offset() >= Math.min(endOffset, chunk.lastStableOffset())) {
             endOffset = probeOffset;
             start();
         }
