@@ -31,7 +31,7 @@ public record CopyRequest(
         /** Returns whether the origin lacks {@code candidate}, which is the next record of a copy. */
         public boolean lacksRecord(RecordFingerprint candidate) {
             return candidate.coordinates().leaderEpoch() < leaderEpoch
-                    || (record != null && candidate.coordinates().offset() <= offset && !candidate.equals(record));
+                    || (candidate.coordinates().offset() <= offset && !candidate.equals(record));
         }
     }
 

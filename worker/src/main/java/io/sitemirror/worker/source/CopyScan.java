@@ -213,7 +213,8 @@ final class CopyScan {
         if (!successor.lacksRecord(candidate)) {
             return false;
         }
-        if (!compacted || candidate.coordinates().offset() >= successor.offset() || !isInLastSegment()) {
+        long firstReplacedOffset = successor.record() == null ? successor.offset() + 1 : successor.offset();
+        if (!compacted || candidate.coordinates().offset() >= firstReplacedOffset || !isInLastSegment()) {
             return true;
         }
         OriginPosition epochEnd = map.findCopiedEpochEnd(successor.leaderEpoch() - 1, segment.copyOffset());

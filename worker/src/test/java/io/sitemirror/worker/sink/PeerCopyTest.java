@@ -2,22 +2,26 @@ package io.sitemirror.worker.sink;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sitemirror.client.OriginHeader;
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.feed.CopyListener;
 import io.sitemirror.worker.feed.CopyRequest;
 import io.sitemirror.worker.feed.RecordBlock;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
+import io.sitemirror.worker.kafka.produce.ProduceBatch;
 import io.sitemirror.worker.sink.status.PartitionProblems;
 import io.sitemirror.worker.status.FlowStatus;
 import io.sitemirror.worker.status.Problem;
 import io.sitemirror.worker.testing.SimulatedLog;
 import io.sitemirror.worker.testing.TestConfigs;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.header.Header;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -124,11 +128,34 @@ class PeerCopyTest {
         assertHarborHas(25);
     }
 
-    @Test
-    void getsNoLostTailTwiceAfterReturningToTheDivergence() {
+    /** After a restore, both histories can start the same leader epoch at the same offset. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 4})
+    void getsALostTailWhoseLeaderEpochIsReused(int abortedCount) {
+        lagHarbor(() -> {
+            partition.getOriginLog().electLeader();
+            partition.appendRecords(20);
+        });
+        sites.isolate(sites.north);
+        sites.north.restartWorker(0, () -> partition.loseTail(5, true));
+        sites.north.assignShards(0);
+        if (abortedCount == 0) {
+            partition.appendRecords(1);
+        } else {
+            partition.appendTransaction(abortedCount, false);
+        }
+        sites.network.healAll();
+        sites.advanceMillis(15_000);
+
+        assertHarborHas(partition.getRecordCount());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 10})
+    void getsNoLostTailTwiceAfterReturningToTheDivergence(int divergenceOffset) {
         IntStream.range(0, 20).forEach(index -> partition.appendRecords(1));
         sites.advanceMillis(1_000);
-        partition.loseTail(10, false);
+        partition.loseTail(divergenceOffset, false);
         sites.advanceMillis(5_000);
         lagHarbor(() -> partition.appendRecords(3));
         loseNorth(10_000);
@@ -209,9 +236,10 @@ class PeerCopyTest {
         lagHarbor(() -> {
             partition.appendRecords(5);
             sites.advanceMillis(1_000);
-            SimulatedLog copy = sites.east.getLog(0);
-            List<LogRecord> records = copy.getRecordHistory();
-            copy.appendRecords(records.subList(0, 1));
+            // The application has forwarded a header with the next origin offset.
+            byte[] header = new OriginHeader(partition.getOriginLog().getTopicId(), 0, 10).encode();
+            Header[] headers = {ProduceBatch.createHeader(OriginHeader.KEY, header)};
+            sites.east.getLog(0).appendRecords(List.of(new LogRecord(0, 1, null, ByteBuffer.allocate(4), headers)));
             partition.appendTransaction(2, false);
             partition.appendRecords(5);
         });
