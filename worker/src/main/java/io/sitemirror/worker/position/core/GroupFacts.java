@@ -91,8 +91,7 @@ public record GroupFacts(
                 acknowledgedDeletions);
     }
 
-    GroupFacts addTrait(Trait trait) {
-        return new GroupFacts(
+    GroupFacts addTrait(Trait trait) { return traits.contains(trait) ? this : new GroupFacts(
                 generation,
                 topics,
                 patterns,
@@ -122,8 +121,7 @@ public record GroupFacts(
                 acknowledgedDeletions);
     }
 
-    GroupFacts acknowledgeDeletions() {
-        return new GroupFacts(
+    GroupFacts acknowledgeDeletions() { return !hasPendingDeletion() ? this : new GroupFacts(
                 generation, topics, patterns, traits, activeUntilMs, deletions, acknowledgedDeletions.join(deletions));
     }
 

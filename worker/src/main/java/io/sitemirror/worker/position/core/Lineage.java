@@ -1,7 +1,6 @@
 package io.sitemirror.worker.position.core;
 
 import io.sitemirror.worker.position.model.VersionVector;
-import java.util.Collections;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
@@ -69,7 +68,9 @@ public record Lineage(long generation, List<Long> starts, VersionVector rewinds)
 
     /** Returns whether two consumers each chose their own start, so that neither has read the records between them. */
     boolean isUnrelated(Lineage other) {
-        return !starts.isEmpty() && !other.starts.isEmpty() && Collections.disjoint(starts, other.starts);
+        for (int index = 0; index < starts.size(); index++) {
+ if (other.starts.contains(starts.get(index))) { return false; } }
+ return !starts.isEmpty() && !other.starts.isEmpty();
     }
 
     boolean supersedes(Lineage other) {

@@ -1,6 +1,7 @@
 package io.sitemirror.worker.position.core;
 
 import io.sitemirror.client.OriginPosition;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -158,7 +159,9 @@ public final class Position {
     }
 
     static int toMask(Flag... flags) {
-        return Stream.of(flags).mapToInt(Position::toMask).reduce(0, (first, second) -> first | second);
+        int mask = 0;
+ for (Flag flag : flags) { mask |= toMask(flag); }
+ return mask;
     }
 
     public boolean hasOffset() {
@@ -198,15 +201,11 @@ public final class Position {
     }
 
     public List<Checkpoint> listCheckpoints(String site) {
-        return checkpoints.stream()
-                .filter(checkpoint -> checkpoint.getSite().equals(site))
-                .toList();
+        return Selection.filter(checkpoints, checkpoint -> checkpoint.getSite().equals(site));
     }
 
     public List<Checkpoint> listCheckpoints(List<Version> versions) {
-        return checkpoints.stream()
-                .filter(checkpoint -> versions.contains(checkpoint.version()))
-                .toList();
+        return Selection.filter(checkpoints, checkpoint -> versions.contains(checkpoint.version()));
     }
 
     /** Returns the checkpoint of the local {@code site} if it is the conversion of the committed offset, otherwise null. */
@@ -222,14 +221,12 @@ public final class Position {
     /** Returns the version of each checkpoint and of the pending commit. */
     public List<Version> listVersions() {
         Version pending = pendingCommit == null ? null : pendingCommit.version();
-        return Stream.concat(
-                        checkpoints.stream()
-                                .map(Checkpoint::version)
-                                .filter(version -> pending == null
-                                        || !version.site().equals(pending.site())
-                                        || !pending.lineage().includes(version.lineage())),
-                        Stream.ofNullable(pending))
-                .toList();
+        List<Version> versions = new ArrayList<>(checkpoints.size() + 1);
+ for (Checkpoint checkpoint : checkpoints) {
+   if (pending == null || !checkpoint.getSite().equals(pending.site()) || !pending.lineage().includes(checkpoint.getLineage())) { versions.add(checkpoint.version()); }
+ }
+ if (pending != null) { versions.add(pending); }
+ return versions;
     }
 
     /** Returns the join of the offset's lineage and those of all checkpoints. */

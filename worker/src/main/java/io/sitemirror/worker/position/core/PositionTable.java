@@ -124,7 +124,7 @@ final class PositionTable {
             index++;
         }
         if (index == capacity) {
-            resize(capacity + 1 + capacity / 4, slotCount);
+            resize(capacity + 1 + (capacity < MAX_SCANNED_ROW_COUNT ? 0 : capacity / 4), slotCount);
         }
         indexLimit = Math.max(indexLimit, index + 1);
         rowCount++;

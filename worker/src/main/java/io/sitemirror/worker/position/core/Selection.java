@@ -1,5 +1,6 @@
 package io.sitemirror.worker.position.core;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -15,8 +16,7 @@ import java.util.function.Predicate;
 public record Selection(List<Version> winners, List<String> participants, boolean decided) {
     /** Selects among {@code versions}. Their order does not matter. */
     public static Selection of(List<Version> versions, GroupSettings settings) {
-        if (versions.size() <= 1
-                && versions.stream().allMatch(version -> version.conflictSites().isEmpty())) {
+        if (hasOneLineage(versions)) {
             return new Selection(versions, List.of(), false);
         }
         List<Version> eligible = versions.stream().allMatch(Version::fallback)
@@ -73,7 +73,15 @@ public record Selection(List<Version> winners, List<String> participants, boolea
         return versions.stream().map(Version::lineage).reduce(Lineage.ROOT, Lineage::join);
     }
 
-    private static List<Version> filter(List<Version> versions, Predicate<Version> predicate) {
-        return versions.stream().filter(predicate).toList();
-    }
+    private static boolean hasOneLineage(List<Version> versions) {
+ for (Version version : versions) {
+   if (!version.conflictSites().isEmpty() || version.fallback() != versions.get(0).fallback() || !version.lineage().equals(versions.get(0).lineage())) { return false; }
+ }
+ return true; }
+
+ /** A stream would take most of an event's time, because the lists are so short. */
+ static <T> List<T> filter(List<T> elements, Predicate<T> predicate) {
+ List<T> selected = new ArrayList<>(elements.size());
+ for (T element : elements) { if (predicate.test(element)) { selected.add(element); } }
+ return selected; }
 }
