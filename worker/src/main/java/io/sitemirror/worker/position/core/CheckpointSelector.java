@@ -43,8 +43,14 @@ final class CheckpointSelector {
         site = group.settings.site();
         selection = Selection.of(listAcceptedVersions(group, position, log), group.settings);
         versions = selection.listCandidates(site);
-        ownCommit = position.findConvertedCheckpoint(site);
         candidates = new ArrayList<>(position.listCheckpoints(versions));
+        Checkpoint converted = position.findConvertedCheckpoint(site);
+        // The commit of a group that has moved away is raised to the log start like a translation.
+        boolean raised = position.deletedRange != null
+                && group.local.movedAway
+                && converted != null
+                && candidates.stream().anyMatch(other -> !other.equals(converted) && hasPassed(other, converted));
+        ownCommit = raised ? null : converted;
         removePassedCandidates();
     }
 
@@ -70,6 +76,16 @@ final class CheckpointSelector {
 
     boolean isOwnCommit(@Nullable Checkpoint checkpoint) {
         return ownCommit != null && ownCommit.equals(checkpoint);
+    }
+
+    /** A restored origin has other records at the offsets of its returned checkpoint, which only a history ID reveals. */
+    boolean mayBeInLostHistory(@Nullable Checkpoint checkpoint) {
+        return checkpoint != null
+                && isOrigin()
+                && checkpoint.getSite().equals(site)
+                && checkpoint.progress().historyId() == Progress.UNKNOWN_HISTORY
+                && checkpoint.progress().position().topicId().equals(position.topicId)
+                && position.hasOwnCommit();
     }
 
     /** Returns the site of a checkpoint that may be the current one. */

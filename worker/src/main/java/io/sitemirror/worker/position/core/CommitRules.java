@@ -150,7 +150,11 @@ final class CommitRules {
         Group group = update.group;
         LocalFacts local = update.local;
         if (followsDeletion && local.hasRemovals) {
-            RemovalRules.resetRemovedPositions(update, position.partition, commit.timestampMs());
+            RemovalRules.resetRemovedPositions(update, position.partition);
+        }
+        if (group.uncheckedRemovalCount > 0 && local.hasRemovals) {
+            // Other sites must be able to tell the restart from a reset.
+            group.facts = group.facts.addDeletion(update.site, commit.timestampMs());
         }
         local.hasRemovals = false;
         local.membersUnconfirmedUntilMs = 0;
@@ -249,7 +253,7 @@ final class CommitRules {
         Selection selection = update.select(position);
         if (kind == PendingCommit.Kind.START || kind == PendingCommit.Kind.RESTART) {
             return followsDeletion && RemovalRules.canReset(update, position)
-                    ? RemovalRules.createRestartVersion(update, position, timestampMs)
+                    ? RemovalRules.createRestartVersion(update, position)
                     : Version.of(site, update.createRootLineage().addStart(site, timestampMs));
         }
         if (selection.isConflict() && !selection.includesSite(site)) {
@@ -291,8 +295,16 @@ final class CommitRules {
     private static @Nullable Version checkOverlap(
             GroupUpdate update, Position position, Selection selection, GroupEvent.Committed commit) {
         Version rewind = findMissedRewind(position, selection);
+        if (rewind == null) {
+            position.clearFlags(Flag.DELETED_ELSEWHERE);
+        }
         if (rewind == null && position.overlap == null) {
             return null;
+        }
+        Checkpoint own = position.findCheckpoint(update.site, position.lineage);
+        Checkpoint other = rewind == null ? null : position.findCheckpoint(rewind.site(), rewind.lineage());
+        if (own != null && other != null && isPassedByRestart(position, own, other)) {
+            return declareConflict(update, position, List.of(other.getSite()), commit.timestampMs());
         }
         long timeMs = commit.timeMs();
         long maxOverlapMs = update.settings.maxOverlapMs();
@@ -336,8 +348,17 @@ final class CommitRules {
         }
     }
 
-    private static Version declareConflict(
-            GroupUpdate update, Position position, List<String> otherSites, long timestampMs) {
+    /**
+     * Returns whether {@code other} may follow a restart at the log end. That would move a run which its site's deletion did
+     * not end past unread records.
+     */
+    static boolean isPassedByRestart(Position position, Checkpoint own, Checkpoint other) {
+        return position.hasFlag(Flag.DELETED_ELSEWHERE)
+                && position.lineage.lacksRewind(other.getLineage())
+                && ImportRules.mayBeFurther(other.progress(), own.progress());
+    }
+
+    static Version declareConflict(GroupUpdate update, Position position, List<String> otherSites, long timestampMs) {
         return createSupersedingVersion(update, position, timestampMs)
                 .withConflict(Stream.concat(otherSites.stream(), Stream.of(update.site))
                         .toList());

@@ -32,6 +32,7 @@ public class Group {
     /** The result of {@link GroupFacts#hasPendingDeletion}, which allocates. */
     boolean hasPendingDeletion;
 
+    int offsetCount;
     int seedCount;
     int speculativeSeedCount;
 
@@ -127,7 +128,12 @@ public class Group {
         return speculative ? speculativeSeedCount : seedCount;
     }
 
-    /** Returns whether the group's offsets may have expired or were deleted, so that no site restores or seeds them. */
+    /** A suspended group can still start at a site that has kept its offsets, and would skip a partition without one. */
+    final boolean acceptsNewOffsets(long timeMs) {
+        return !isSuspended(timeMs) || (offsetCount > 0 && !local.hasRemovals);
+    }
+
+    /** Returns whether the group's offsets may have expired or were deleted, so that no site restores or refreshes them. */
     public final boolean isSuspended(long timeMs) {
         return facts.hasPendingDeletion()
                 || (facts.activeUntilMs() != 0 && timeMs - facts.activeUntilMs() > settings.offsetRetentionMs());

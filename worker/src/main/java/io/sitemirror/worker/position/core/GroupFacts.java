@@ -1,6 +1,8 @@
 package io.sitemirror.worker.position.core;
 
 import io.sitemirror.worker.position.model.VersionVector;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -9,7 +11,9 @@ import java.util.stream.Stream;
  * What all sites know about a group besides its checkpoints. {@link #merge} commutes.
  *
  * @param generation the time of the last {@code delete-group} command, or 0. Raising it discards everything else
- * @param topics the local names of the topics that the group reads at any site, or probably reads
+ * @param topics the local names of the topics to which members have subscribed at any site
+ * @param inferredTopics the topics that some site has seeded without a subscription, each with the index of the first
+ *     partition that its origin knows to be younger than the group, or {@link Integer#MAX_VALUE}
  * @param patterns the broker-side patterns of its members
  * @param activeUntilMs a time after the group's last commit or member at any site, or 0 if it has never committed
  * @param deletions by site, the last deletion of offsets that the group had used there
@@ -18,6 +22,7 @@ import java.util.stream.Stream;
 public record GroupFacts(
         long generation,
         Set<String> topics,
+        Map<String, Integer> inferredTopics,
         Set<String> patterns,
         Set<Trait> traits,
         long activeUntilMs,
@@ -44,6 +49,7 @@ public record GroupFacts(
 
     public GroupFacts {
         topics = Set.copyOf(topics);
+        inferredTopics = Map.copyOf(inferredTopics);
         patterns = patterns.stream()
                 .filter(pattern -> !pattern.isEmpty() && pattern.length() <= MAX_PATTERN_LENGTH)
                 .sorted()
@@ -51,6 +57,18 @@ public record GroupFacts(
                 .collect(Collectors.toUnmodifiableSet());
         patterns = patterns.isEmpty() ? Set.of() : patterns;
         traits = Set.copyOf(traits);
+    }
+
+    /** Creates facts without inferred topics. */
+    public GroupFacts(
+            long generation,
+            Set<String> topics,
+            Set<String> patterns,
+            Set<Trait> traits,
+            long activeUntilMs,
+            VersionVector deletions,
+            VersionVector acknowledgedDeletions) {
+        this(generation, topics, Map.of(), patterns, traits, activeUntilMs, deletions, acknowledgedDeletions);
     }
 
     static GroupFacts createEmpty(long generation) {
@@ -61,9 +79,12 @@ public record GroupFacts(
         if (generation != other.generation) {
             return generation > other.generation ? this : other;
         }
+        Map<String, Integer> inferred = new HashMap<>(inferredTopics);
+        other.inferredTopics.forEach((topic, index) -> inferred.merge(topic, index, Math::min));
         return new GroupFacts(
                 generation,
                 unite(topics, other.topics),
+                inferred,
                 unite(patterns, other.patterns),
                 unite(traits, other.traits),
                 Math.max(activeUntilMs, other.activeUntilMs),
@@ -81,48 +102,42 @@ public record GroupFacts(
     }
 
     GroupFacts addSubscription(Set<String> newTopics, Set<String> newPatterns) {
-        return new GroupFacts(
-                generation,
-                unite(topics, newTopics),
-                unite(patterns, newPatterns),
-                traits,
-                activeUntilMs,
-                deletions,
-                acknowledgedDeletions);
+        return topics.containsAll(newTopics) && patterns.containsAll(newPatterns)
+                ? this
+                : merge(new GroupFacts(
+                        generation, newTopics, newPatterns, Set.of(), 0, deletions, acknowledgedDeletions));
     }
 
-    GroupFacts addTrait(Trait trait) { return traits.contains(trait) ? this : new GroupFacts(
-                generation,
-                topics,
-                patterns,
-                unite(traits, Set.of(trait)),
-                activeUntilMs,
-                deletions,
-                acknowledgedDeletions);
+    GroupFacts addInferredTopics(Map<String, Integer> added) {
+        return added.isEmpty()
+                ? this
+                : merge(new GroupFacts(
+                        generation, Set.of(), added, Set.of(), Set.of(), 0, deletions, acknowledgedDeletions));
+    }
+
+    GroupFacts addTrait(Trait trait) {
+        return traits.contains(trait)
+                ? this
+                : merge(new GroupFacts(
+                        generation, Set.of(), Set.of(), Set.of(trait), 0, deletions, acknowledgedDeletions));
     }
 
     /** Returns these facts with activity at {@code timeMs}. They change at most once per {@code intervalMs}. */
     GroupFacts addActivity(long timeMs, long intervalMs) {
-        return timeMs <= activeUntilMs
-                ? this
-                : new GroupFacts(
-                        generation, topics, patterns, traits, timeMs + intervalMs, deletions, acknowledgedDeletions);
+        return timeMs <= activeUntilMs ? this : addCounters(timeMs + intervalMs, deletions, acknowledgedDeletions);
     }
 
     GroupFacts addDeletion(String site, long timestampMs) {
         long counter = Math.max(timestampMs, acknowledgedDeletions.getCounter(site) + 1);
-        return new GroupFacts(
-                generation,
-                topics,
-                patterns,
-                traits,
-                activeUntilMs,
-                deletions.raiseCounter(site, counter),
-                acknowledgedDeletions);
+        return addCounters(0, deletions.raiseCounter(site, counter), acknowledgedDeletions);
     }
 
-    GroupFacts acknowledgeDeletions() { return !hasPendingDeletion() ? this : new GroupFacts(
-                generation, topics, patterns, traits, activeUntilMs, deletions, acknowledgedDeletions.join(deletions));
+    GroupFacts acknowledgeDeletions() {
+        return hasPendingDeletion() ? addCounters(0, deletions, deletions) : this;
+    }
+
+    private GroupFacts addCounters(long untilMs, VersionVector deleted, VersionVector acknowledged) {
+        return merge(new GroupFacts(generation, Set.of(), Set.of(), Set.of(), untilMs, deleted, acknowledged));
     }
 
     private static <T> Set<T> unite(Set<T> first, Set<T> second) {

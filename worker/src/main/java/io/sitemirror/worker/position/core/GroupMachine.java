@@ -133,6 +133,8 @@ public final class GroupMachine {
             boolean unchecked = !position.hasOffset() || position.pendingCommit != null;
             update.write(position, unchecked ? GroupListener.CHECK_TOPIC : 0, GroupListener.STORE);
         } else if (event instanceof GroupEvent.SettingsChanged changed) {
+            // The group has missed the topics that appeared while it was excluded.
+            update.local.seeded &= changed.settings().included();
             group.settings = changed.settings();
             IntStream.range(0, group.getIndexLimit()).forEach(index -> group.table.setLeadingSlot(index, -1));
             update.notifyPositions(GroupListener.PLAN | GroupListener.EXPORT | GroupListener.CONVERT);

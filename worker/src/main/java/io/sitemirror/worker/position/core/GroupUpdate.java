@@ -146,6 +146,7 @@ final class GroupUpdate {
 
     private void countFlags(Position position, int count) {
         group.uncheckedRemovalCount += (position.flags & UNCHECKED_REMOVAL) == UNCHECKED_REMOVAL ? count : 0;
+        group.offsetCount += position.hasOffset() ? count : 0;
         group.seedCount += position.hasFlag(Flag.SEEDED) ? count : 0;
         group.speculativeSeedCount += position.hasFlag(Flag.SEED_SPECULATIVE) ? count : 0;
     }

@@ -12,7 +12,11 @@ final class ImportRules {
     static void mergeFacts(GroupUpdate update, GroupFacts received) {
         Group group = update.group;
         boolean deleted = received.generation() > group.facts.generation();
+        boolean deletedElsewhere = !group.facts.deletions().includes(received.deletions());
         group.facts = group.facts.merge(received);
+        if (deletedElsewhere) {
+            update.changePositions(null, position -> position.setFlag(Flag.DELETED_ELSEWHERE, position.hasOwnCommit()));
+        }
         if (deleted) {
             update.requireFactsStore();
             update.local.seeded = false;
@@ -46,11 +50,18 @@ final class ImportRules {
         if (received.getSite().equals(update.site)) {
             regainCheckpoint(update, position, converted, received);
         }
-        int changes = position.checkpoints.contains(received) ? 0 : GroupListener.RETURN;
+        int changes = position.listCheckpoints(received.getSite()).equals(List.of(received)) ? 0 : GroupListener.RETURN;
         if (!position.checkpoints.equals(former)) {
             recordChange(update, position, previous, event);
-            if (newRewind && !position.lineage.isUnrelated(received.getLineage())) {
-                position.clearFlags(Flag.UNEXPLAINED_REWIND);
+            if (newRewind
+                    && converted != null
+                    && isFurthest(converted, former)
+                    && CommitRules.isPassedByRestart(position, converted, received)) {
+                CommitRules.exportOffset(
+                        update,
+                        position,
+                        CommitRules.declareConflict(update, position, List.of(received.getSite()), event.timeMs()),
+                        event.timeMs());
             }
             // One check per advance could postpone the first translation forever.
             changes |= !position.hasOffset() && isNewHistory(previous, received) ? GroupListener.CHECK_TOPIC : 0;
@@ -59,6 +70,13 @@ final class ImportRules {
             }
         }
         update.write(position, changes, 0);
+    }
+
+    private static boolean isFurthest(Checkpoint own, List<Checkpoint> checkpoints) {
+        return checkpoints.stream()
+                .allMatch(other -> other.equals(own)
+                        || own.getLineage().supersedes(other.getLineage())
+                        || mayBeFurther(own.progress(), other.progress()));
     }
 
     private static boolean isNewHistory(@Nullable Checkpoint previous, Checkpoint received) {
@@ -85,7 +103,14 @@ final class ImportRules {
         }
         boolean remote = !received.getSite().equals(update.site);
         update.local.movedAway |= remote;
-        if (position.hasOwnCommit() || (lacksRewind && position.hasOffset() && update.isSubscribed(position))) {
+        if (position.hasFlag(Flag.UNEXPLAINED_REWIND)) {
+            // Like any rewind, that one is overridden by a site that keeps advancing.
+            position.overlap = position.overlap == null ? Overlap.start(event.timeMs()) : position.overlap;
+            if (event.timeMs() - position.overlap.remoteChangeMs() >= update.settings.maxOverlapMs()) {
+                position.clearFlags(Flag.UNEXPLAINED_REWIND);
+                position.overlap = null;
+            }
+        } else if (position.hasOwnCommit() || (lacksRewind && position.hasOffset() && update.isSubscribed(position))) {
             long timeMs = event.timeMs();
             Overlap overlap = position.overlap == null ? Overlap.start(timeMs) : position.overlap;
             boolean advance = remote
@@ -105,6 +130,9 @@ final class ImportRules {
         boolean provisional = position.hasFlag(Flag.PROVISIONAL);
         // The log is intact, so its last offset continues the returned one. Otherwise only the starts can be unstored.
         boolean continues = provisional
+                || (converted != null
+                        && converted.progress().equals(returned.progress())
+                        && !position.lineage.isUnrelated(returned.getLineage()))
                 || (!position.lineage.lacksRewind(returned.getLineage())
                         && !position.lineage.isUnrelated(returned.getLineage()));
         if (!position.hasOwnCommit() || !continues) {
@@ -133,7 +161,7 @@ final class ImportRules {
         }
     }
 
-    private static boolean mayBeFurther(Progress progress, Progress other) {
+    static boolean mayBeFurther(Progress progress, Progress other) {
         return progress.position().topicId().equals(other.position().topicId())
                 && progress.position().offset() > other.position().offset();
     }

@@ -69,8 +69,11 @@ public record Lineage(long generation, List<Long> starts, VersionVector rewinds)
     /** Returns whether two consumers each chose their own start, so that neither has read the records between them. */
     boolean isUnrelated(Lineage other) {
         for (int index = 0; index < starts.size(); index++) {
- if (other.starts.contains(starts.get(index))) { return false; } }
- return !starts.isEmpty() && !other.starts.isEmpty();
+            if (other.starts.contains(starts.get(index))) {
+                return false;
+            }
+        }
+        return !starts.isEmpty() && !other.starts.isEmpty();
     }
 
     boolean supersedes(Lineage other) {

@@ -1,7 +1,9 @@
 package io.sitemirror.worker.position.core;
 
 import io.sitemirror.worker.position.core.Position.Flag;
-import java.util.HashSet;
+import io.sitemirror.worker.position.core.Position.State;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -103,10 +105,13 @@ final class MemberRules {
             return;
         }
         update.local.seeded = true;
-        Set<String> topics = new HashSet<>();
+        Map<String, Integer> topics = new HashMap<>();
         for (Seed seed : selected.seeds()) {
-            if (!seed.reason().isSpeculative()) {
-                topics.add(seed.partition().topic());
+            if (seed.reason() == Seed.Reason.INFERRED) {
+                topics.merge(
+                        seed.partition().topic(),
+                        seed.newAtOrigin() ? seed.partition().partition() : Integer.MAX_VALUE,
+                        Math::min);
             }
             Position position = update.read(seed.partition());
             if (seed.reason() == Seed.Reason.RESET_POLICY
@@ -119,12 +124,13 @@ final class MemberRules {
                         .toSeed();
                 RemovalRules.addSeedCommit(update, position, version, PendingCommit.LOG_END, selected.timeMs());
             } else {
+                position.state = position.state == State.RESET_POLICY ? State.ABSENT : position.state;
                 position.setFlag(Flag.SEEDED, true);
                 position.setFlag(Flag.SEED_SPECULATIVE, seed.reason().isSpeculative());
             }
             update.write(position, GroupListener.CHECK_TOPIC, 0);
         }
         // A site that learns of the group later could not tell which topics are younger than the group.
-        group.facts = group.facts.addSubscription(topics, Set.of());
+        group.facts = group.facts.addInferredTopics(topics);
     }
 }

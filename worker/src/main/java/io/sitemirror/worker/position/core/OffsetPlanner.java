@@ -2,7 +2,6 @@ package io.sitemirror.worker.position.core;
 
 import io.sitemirror.worker.offsetsync.LocalPosition;
 import io.sitemirror.worker.position.core.Position.Flag;
-import io.sitemirror.worker.position.core.Position.State;
 import io.sitemirror.worker.position.model.TranslationState;
 import java.util.Objects;
 import org.apache.kafka.common.Uuid;
@@ -26,11 +25,11 @@ public final class OffsetPlanner {
                 && position.checkpoints.isEmpty()) {
             return isActive(group, index, log) ? createActivityWait(group, index, log, "") : new OffsetPlan.Delete();
         }
-        if (!position.hasOffset() && position.state != State.RESET_POLICY) {
+        if (!position.hasOffset()) {
             if (position.hasFlag(Flag.REMOVAL_UNCHECKED) || group.uncheckedRemovalCount > 0) {
                 return new OffsetPlan.Wait(OffsetPlan.Reason.LOOKUP, "");
             }
-            if (group.isSuspended(log.getCurrentTimeMs())) {
+            if (!group.acceptsNewOffsets(log.getCurrentTimeMs())) {
                 return NOTHING;
             }
         }
@@ -110,6 +109,9 @@ public final class OffsetPlanner {
         LocalPosition.Kind kind = translation.local().kind();
         OffsetPlan confirmation =
                 new OffsetPlan.Prepare(new GroupEvent.TranslationConfirmed(position.partition, translation), source);
+        if (advance > 0 && !newRewind && selector.mayBeInLostHistory(translation.checkpoint())) {
+            return new OffsetPlan.Keep(TranslationState.DIVERGED, source, null);
+        }
         if (position.hasOwnCommit()) {
             if (selector.isOwnCommit(translation.checkpoint())) {
                 return newRewind ? confirmation : new OffsetPlan.Keep(TranslationState.LOCAL, source, null);
@@ -120,6 +122,9 @@ public final class OffsetPlanner {
         }
         if (advance > 0 && position.hasFlag(Flag.UNEXPLAINED_REWIND)) {
             return log.isFirstImportExpected() ? new OffsetPlan.Wait(OffsetPlan.Reason.IMPORT, source) : NOTHING;
+        }
+        if (advance < 0 && !position.hasFlag(Flag.CONFIRMED) && log.isFirstImportExpected()) {
+            return new OffsetPlan.Wait(OffsetPlan.Reason.IMPORT, source);
         }
         // A former owner's translation can be that of a later checkpoint than the stored ones.
         if (advance < 0

@@ -69,7 +69,9 @@ public final class Position {
         /** An operator has moved the group back to its owner, which follows the other sites until its next commit. */
         MOVE_ACCEPTED,
         /** The last translation was raised to the log start, and no commit has been converted since. */
-        RAISED
+        RAISED,
+        /** Another site has deleted the group since this site's run began, so its next rewind may be a restart. */
+        DELETED_ELSEWHERE
     }
 
     /** The local log start has passed the commit. A commit after {@code unreadAfterMs} has not read the deleted records. */
@@ -160,8 +162,10 @@ public final class Position {
 
     static int toMask(Flag... flags) {
         int mask = 0;
- for (Flag flag : flags) { mask |= toMask(flag); }
- return mask;
+        for (Flag flag : flags) {
+            mask |= toMask(flag);
+        }
+        return mask;
     }
 
     public boolean hasOffset() {
@@ -222,11 +226,17 @@ public final class Position {
     public List<Version> listVersions() {
         Version pending = pendingCommit == null ? null : pendingCommit.version();
         List<Version> versions = new ArrayList<>(checkpoints.size() + 1);
- for (Checkpoint checkpoint : checkpoints) {
-   if (pending == null || !checkpoint.getSite().equals(pending.site()) || !pending.lineage().includes(checkpoint.getLineage())) { versions.add(checkpoint.version()); }
- }
- if (pending != null) { versions.add(pending); }
- return versions;
+        for (Checkpoint checkpoint : checkpoints) {
+            if (pending == null
+                    || !checkpoint.getSite().equals(pending.site())
+                    || !pending.lineage().includes(checkpoint.getLineage())) {
+                versions.add(checkpoint.version());
+            }
+        }
+        if (pending != null) {
+            versions.add(pending);
+        }
+        return versions;
     }
 
     /** Returns the join of the offset's lineage and those of all checkpoints. */

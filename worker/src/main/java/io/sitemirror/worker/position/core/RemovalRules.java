@@ -38,7 +38,9 @@ final class RemovalRules {
             update.local.hasRemovals = true;
         }
         position.recordTimestampMs = timestampMs;
-        position.setFlag(Flag.USED, position.hasFlag(Flag.USED) && position.state == State.DELETED);
+        // Where the group last ran, it has used the translations of its idle partitions too.
+        boolean used = position.hasFlag(Flag.USED) || (!update.local.movedAway && !position.checkpoints.isEmpty());
+        position.setFlag(Flag.USED, used && position.state == State.DELETED);
         position.clearFlags(
                 Flag.CONVERTED,
                 Flag.CONFIRMED,
@@ -70,12 +72,20 @@ final class RemovalRules {
                 position.pendingCommit = null;
                 position.clearFlags(Flag.USED, Flag.UNVERIFIED);
             }
+        } else if (position.state == State.DELETED
+                && position.hasFlag(Flag.SEEDED)
+                && position.listVersions().isEmpty()
+                && update.group.offsetCount > 0) {
+            // An operator has deleted the seed, and not the group.
+            position.state = State.RESET_POLICY;
+            position.clearFlags(Flag.USED, Flag.SEEDED, Flag.SEED_SPECULATIVE);
+            update.addGroupChanges(GroupListener.SEED);
         } else if (removed && position.hasFlag(Flag.REMOVAL_UNCHECKED)) {
             if (position.hasFlag(Flag.USED)) {
                 CheckpointRules.withdrawFromConflict(update, position);
             }
             if (position.hasFlag(Flag.RESET_DUE)) {
-                resetPosition(update, position, position.recordTimestampMs);
+                resetPosition(update, position);
             } else if (position.hasFlag(Flag.USED)) {
                 update.group.facts = update.group.facts.addDeletion(update.site, position.recordTimestampMs);
                 update.requireFactsStore();
@@ -86,12 +96,12 @@ final class RemovalRules {
     }
 
     /** Rewinds the positions that were removed before the group's first commit after its deletion or expiry. */
-    static void resetRemovedPositions(GroupUpdate update, TopicPartition committed, long timestampMs) {
+    static void resetRemovedPositions(GroupUpdate update, TopicPartition committed) {
         update.changePositions(committed, position -> {
             if (position.hasFlag(Flag.REMOVAL_UNCHECKED) && !position.hasOffset()) {
                 position.setFlag(Flag.RESET_DUE, true);
             } else if (position.state == State.DELETED || position.state == State.EXPIRED) {
-                resetPosition(update, position, timestampMs);
+                resetPosition(update, position);
             }
         });
     }
@@ -107,11 +117,9 @@ final class RemovalRules {
                                 version -> version.site().equals(update.site) && version.fallback() && !version.seed());
     }
 
-    static Version createRestartVersion(GroupUpdate update, Position position, long timestampMs) {
-        Version version = CommitRules.createSupersedingVersion(update, position, timestampMs);
-        return version.lineage().starts().isEmpty()
-                ? version.withLineage(version.lineage().addStart(update.site, timestampMs))
-                : version;
+    /** The rewind has the time of the tombstone, so that a replay derives the same one whichever commit it sees first. */
+    static Version createRestartVersion(GroupUpdate update, Position position) {
+        return CommitRules.createSupersedingVersion(update, position, position.recordTimestampMs);
     }
 
     static void applyTimer(GroupUpdate update, GroupEvent.TimerExpired timer) {
@@ -128,12 +136,15 @@ final class RemovalRules {
         boolean obsolete = timeMs - lastUseMs > update.settings.offsetRetentionMs() + CHECKPOINT_RETENTION_MS;
         boolean suspended = group.isSuspended(timeMs);
         for (Position position : group.readPositions()) {
-            if (suspended || (position.hasFlag(Flag.SEED_SPECULATIVE) && position.hasOffset() && !timer.hasOutage())) {
+            if (!group.acceptsNewOffsets(timeMs)
+                    || (position.hasFlag(Flag.SEED_SPECULATIVE) && position.hasOffset() && !timer.hasOutage())) {
                 position.clearFlags(Flag.SEEDED, Flag.SEED_SPECULATIVE);
             }
             boolean known = !position.checkpoints.isEmpty() || position.hasFlag(Flag.SEEDED);
             position.setFlag(Flag.REFRESH_DUE, position.hasTranslation() && known && !suspended);
-            if (!position.hasOffset() && (obsolete || (!known && position.pendingCommit == null))) {
+            if (!position.hasOffset()
+                    && (obsolete
+                            || (!known && position.pendingCommit == null && position.state != State.RESET_POLICY))) {
                 update.remove(position);
             } else {
                 update.write(position);
@@ -153,11 +164,12 @@ final class RemovalRules {
         return timestampMs - sinceMs >= update.settings.offsetRetentionMs();
     }
 
-    private static void resetPosition(GroupUpdate update, Position position, long timestampMs) {
+    private static void resetPosition(GroupUpdate update, Position position) {
+        long timestampMs = position.recordTimestampMs;
         if (!canReset(update, position)) {
             return;
         }
-        Version version = createRestartVersion(update, position, timestampMs).toSeed();
+        Version version = createRestartVersion(update, position).toSeed();
         boolean toLogEnd = update.settings.startsAtLatest() && update.isSubscribed(position);
         addSeedCommit(update, position, version, toLogEnd ? PendingCommit.LOG_END : 0, timestampMs);
     }

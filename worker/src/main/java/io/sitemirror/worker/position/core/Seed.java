@@ -2,8 +2,13 @@ package io.sitemirror.worker.position.core;
 
 import org.apache.kafka.common.TopicPartition;
 
-/** A partition that a group may read and has not committed, where its consumer would start at the log end. */
-public record Seed(TopicPartition partition, Reason reason) {
+/**
+ * A partition that a group may read and has not committed, where its consumer would start at the log end.
+ *
+ * @param newAtOrigin whether this site is its origin, and has seen it appear after the group. A copy also appears when an
+ *     old topic becomes mirrored
+ */
+public record Seed(TopicPartition partition, Reason reason, boolean newAtOrigin) {
     /** Why a partition is seeded, in order of priority under a limit. */
     public enum Reason {
         /** The group subscribes to the topic, or its declared subscription matches it. */

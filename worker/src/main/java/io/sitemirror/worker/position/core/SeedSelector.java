@@ -56,7 +56,7 @@ public final class SeedSelector {
 
     /** A group that never commits chooses its start at every restart, and does so at another site too. */
     static boolean isSeedable(Group group, long timeMs) {
-        return group.settings.included() && group.facts.activeUntilMs() != 0 && !group.isSuspended(timeMs);
+        return group.settings.included() && group.facts.activeUntilMs() != 0 && group.acceptsNewOffsets(timeMs);
     }
 
     private List<Seed> findSeeds() {
@@ -77,13 +77,16 @@ public final class SeedSelector {
         LocalFacts local = group.local;
         boolean subscribes = facts.traits().contains(GroupFacts.Trait.SUBSCRIBES);
         boolean unknownSubscription = facts.traits().contains(GroupFacts.Trait.SUBSCRIPTION_UNKNOWN);
+        facts.inferredTopics().keySet().forEach(name -> topics.put(name, Seed.Reason.INFERRED));
         facts.topics().forEach(name -> topics.put(name, Seed.Reason.SUBSCRIBED));
         Map<String, Integer> commitCounts = new HashMap<>();
         for (Position position : positions) {
             if (position.listVersions().stream().anyMatch(version -> !version.seed())) {
                 commitCounts.merge(position.partition.topic(), 1, Integer::sum);
             }
-            if (position.hasOwnCommit() || position.state == State.RESET_POLICY) {
+            if (position.hasOwnCommit()
+                    || (position.state == State.RESET_POLICY
+                            && !position.listVersions().isEmpty())) {
                 localTopics.add(position.partition.topic());
             }
         }
@@ -185,7 +188,9 @@ public final class SeedSelector {
         // commit.
         Map<String, Integer> counts =
                 group.local.runTopics.isEmpty() ? catalog.getPreviousPartitionCounts() : previousCounts;
-        int firstNewIndex = counts.getOrDefault(name, Integer.MAX_VALUE);
+        int firstNewIndex = Math.min(
+                counts.getOrDefault(name, Integer.MAX_VALUE),
+                group.facts.inferredTopics().getOrDefault(name, Integer.MAX_VALUE));
         boolean running = group.local.memberTopics.contains(name) || hasRecentCommit(name);
         Seed.Reason localReason =
                 running && group.settings.startsAtLatest() ? Seed.Reason.LATEST : Seed.Reason.RESET_POLICY;
@@ -205,8 +210,16 @@ public final class SeedSelector {
                 && position.hasFlag(Flag.SEEDED)
                 && (reason.isSpeculative() || !position.hasFlag(Flag.SEED_SPECULATIVE));
         boolean hasCommit = position != null && (!position.listVersions().isEmpty() || position.hasOwnCommit());
-        if (!hasSeed && !hasCommit && topic.acceptsPositions()) {
-            seeds.putIfAbsent(partition, new Seed(partition, reason));
+        // Only a subscription replaces a seed that an operator has deleted.
+        boolean deleted = position != null
+                && position.state == State.RESET_POLICY
+                && !group.facts.topics().contains(partition.topic())
+                && reason != Seed.Reason.SUBSCRIBED;
+        boolean newAtOrigin = topic.originSite().equals(group.settings.site())
+                && partition.partition()
+                        >= catalog.getPreviousPartitionCounts().getOrDefault(partition.topic(), Integer.MAX_VALUE);
+        if (!hasSeed && !hasCommit && !deleted && topic.acceptsPositions()) {
+            seeds.putIfAbsent(partition, new Seed(partition, reason, newAtOrigin));
         }
     }
 

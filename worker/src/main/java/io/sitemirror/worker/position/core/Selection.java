@@ -74,14 +74,24 @@ public record Selection(List<Version> winners, List<String> participants, boolea
     }
 
     private static boolean hasOneLineage(List<Version> versions) {
- for (Version version : versions) {
-   if (!version.conflictSites().isEmpty() || version.fallback() != versions.get(0).fallback() || !version.lineage().equals(versions.get(0).lineage())) { return false; }
- }
- return true; }
+        for (Version version : versions) {
+            if (!version.conflictSites().isEmpty()
+                    || version.fallback() != versions.get(0).fallback()
+                    || !version.lineage().equals(versions.get(0).lineage())) {
+                return false;
+            }
+        }
+        return true;
+    }
 
- /** A stream would take most of an event's time, because the lists are so short. */
- static <T> List<T> filter(List<T> elements, Predicate<T> predicate) {
- List<T> selected = new ArrayList<>(elements.size());
- for (T element : elements) { if (predicate.test(element)) { selected.add(element); } }
- return selected; }
+    /** A stream would take most of an event's time, because the lists are so short. */
+    static <T> List<T> filter(List<T> elements, Predicate<T> predicate) {
+        List<T> selected = new ArrayList<>(elements.size());
+        for (T element : elements) {
+            if (predicate.test(element)) {
+                selected.add(element);
+            }
+        }
+        return selected;
+    }
 }

@@ -17,7 +17,7 @@ final class TranslationRules {
         if (position.plannedLineage != null) {
             position.lineage = position.plannedLineage;
             position.plannedLineage = null;
-        } else if (translated.offset() < position.getCommittedOffset()) {
+        } else if (translated.offset() < position.getCommittedOffset() || replacesUnstoredRewind(position)) {
             position.setFlag(Flag.UNEXPLAINED_REWIND, true);
         }
         if (position.hasOwnCommit()) {
@@ -35,7 +35,8 @@ final class TranslationRules {
                 Flag.REMOVAL_UNCHECKED,
                 Flag.RESET_DUE,
                 Flag.TOPIC_REPLACED,
-                Flag.UNVERIFIED);
+                Flag.UNVERIFIED,
+                Flag.DELETED_ELSEWHERE);
         position.state = State.TRANSLATED;
         position.offset = translated.offset();
         position.metadataHash = translated.metadata().hashCode();
@@ -50,6 +51,13 @@ final class TranslationRules {
         if (position.hasFlag(Flag.UNEXPLAINED_REWIND)) {
             position.unclamped = null;
         }
+    }
+
+    private static boolean replacesUnstoredRewind(Position position) {
+        return position.pendingCommit != null
+                && position.checkpoints.stream()
+                        .allMatch(checkpoint -> checkpoint.getLineage().lacksRewind(position.lineage))
+                && Lineage.ROOT.lacksRewind(position.lineage);
     }
 
     static void confirmTranslation(GroupUpdate update, Position position, Translation translation) {
@@ -74,6 +82,7 @@ final class TranslationRules {
         position.setFlag(Flag.RAISED, translation.local().kind() == LocalPosition.Kind.RAISED);
         position.setFlag(Flag.REACHED, translation.reached());
         position.clearFlags(Flag.UNEXPLAINED_REWIND, Flag.PROVISIONAL);
+        position.overlap = null;
         Checkpoint awaited = position.awaitedCheckpoint;
         if (awaited != null && awaited.equals(translation.checkpoint())) {
             position.awaitedCheckpoint = null;

@@ -46,6 +46,7 @@ final class FactsCodec {
         return new GroupFacts(
                 message.getGeneration(),
                 internNames(message.getTopicsList()),
+                message.getInferredTopicsMap(),
                 Set.copyOf(message.getPatternsList()),
                 traits.entrySet().stream()
                         .filter(Map.Entry::getValue)
@@ -64,7 +65,10 @@ final class FactsCodec {
         Set<String> otherRunTopics = new HashSet<>(local.runTopics);
         otherRunTopics.removeAll(group.getFacts().topics());
         StoredGroup.Builder stored = StoredGroup.newBuilder()
-                .setFacts(encodeFacts(group.getFacts()).addAllTopics(topics))
+                .setFacts(encodeFacts(group.getFacts())
+                        .putAllInferredTopics(
+                                selectStoredTopics(group.getFacts().inferredTopics(), partitions))
+                        .addAllTopics(topics))
                 .setHasMembers(!local.memberTopics.isEmpty())
                 .addAllPatterns(new TreeSet<>(local.patterns))
                 .addAllRunTopicIndexes(IntStream.range(0, topics.size())
@@ -120,6 +124,14 @@ final class FactsCodec {
                     new TopicPartition(rewind.getTopic(), rewind.getPartition()), rewind.getSite(), rewind.getTimeMs());
         }
         return local;
+    }
+
+    private static Map<String, Integer> selectStoredTopics(
+            Map<String, Integer> topics, List<TopicPartition> partitions) {
+        Map<String, Integer> selected = new TreeMap<>();
+        StateFormat.selectStoredTopics(topics.keySet(), partitions)
+                .forEach(name -> selected.put(name, topics.getOrDefault(name, Integer.MAX_VALUE)));
+        return selected;
     }
 
     private static Set<String> internNames(List<String> names) {

@@ -22,8 +22,10 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.apache.kafka.common.TopicPartition;
@@ -154,6 +156,7 @@ final class TableExport implements ShardExport {
         } else if (!origins.isEmpty()
                 || group.listTracked().stream().anyMatch(position -> findOrigin(position.partition) != null)) {
             encoder.addFacts(FactsCodec.encodeFacts(facts)
+                    .putAllInferredTopics(findInferredTopics(facts))
                     .setGroup(group.getName())
                     .addAllTopics(origins.stream()
                             .map(origin ->
@@ -161,6 +164,18 @@ final class TableExport implements ShardExport {
                             .toList())
                     .build());
         }
+    }
+
+    /** Returns the inferred topics that the target mirrors, by their names there. */
+    private Map<String, Integer> findInferredTopics(GroupFacts facts) {
+        Map<String, Integer> topics = new TreeMap<>();
+        facts.inferredTopics().forEach((name, index) -> {
+            OriginPartition origin = table.getScope().findExportedOrigin(new TopicPartition(name, 0), target.getSite());
+            if (origin != null) {
+                topics.put(origin.toLocalPartition(target.getSite()).topic(), index);
+            }
+        });
+        return topics;
     }
 
     /** A worker of 023d4171 learns of a subscribed topic without commits only from its seeds. */

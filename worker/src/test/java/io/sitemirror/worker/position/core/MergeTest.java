@@ -148,6 +148,7 @@ class MergeTest {
         return new GroupFacts(
                 random.nextInt(5) / 4,
                 chooseSubset(SITES),
+                chooseSubset(SITES).stream().collect(Collectors.toMap(name -> name, name -> random.nextInt(3))),
                 chooseSubset(List.of("a", "b", "c", "d", "e", "f")),
                 chooseSubset(List.of(GroupFacts.Trait.values())),
                 random.nextInt(3),
