@@ -152,10 +152,7 @@ final class CommitRules {
         if (followsDeletion && local.hasRemovals) {
             RemovalRules.resetRemovedPositions(update, position.partition);
         }
-        if (group.uncheckedRemovalCount > 0 && local.hasRemovals) {
-            // Other sites must be able to tell the restart from a reset.
-            group.facts = group.facts.addDeletion(update.site, commit.timestampMs());
-        }
+        
         local.hasRemovals = false;
         local.membersUnconfirmedUntilMs = 0;
         local.movedAway = false;
@@ -191,7 +188,7 @@ final class CommitRules {
         // Compaction may have removed an unread rewind together with an unverified offset.
         boolean rewind = offset < position.offset
                 || position.hasFlag(Flag.UNVERIFIED)
-                || position.hasFlag(Flag.UNEXPLAINED_REWIND)
+                || (position.hasFlag(Flag.UNEXPLAINED_REWIND) && !position.hasUnknownRewind())
                 || (resemblesReset && isReset(update, position, commit));
         if (rewind
                 && resemblesReset

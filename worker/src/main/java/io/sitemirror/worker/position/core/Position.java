@@ -244,7 +244,11 @@ public final class Position {
         return checkpoints.stream().map(Checkpoint::getLineage).reduce(lineage, Lineage::join);
     }
 
-    /** Returns the values of the stored fields, for comparisons. */
+    /** Returns whether the offset reflects a rewind that no checkpoint does. */
+ boolean hasUnknownRewind() {
+ return checkpoints.stream().map(Checkpoint::getLineage).reduce(Lineage.ROOT, Lineage::join).lacksRewind(lineage); }
+
+ /** Returns the values of the stored fields, for comparisons. */
     public List<Object> listStoredValues() {
         return Arrays.asList(
                 partition,

@@ -17,7 +17,7 @@ final class TranslationRules {
         if (position.plannedLineage != null) {
             position.lineage = position.plannedLineage;
             position.plannedLineage = null;
-        } else if (translated.offset() < position.getCommittedOffset() || replacesUnstoredRewind(position)) {
+        } else if (translated.offset() < position.getCommittedOffset() || (position.pendingCommit != null && position.hasUnknownRewind())) {
             position.setFlag(Flag.UNEXPLAINED_REWIND, true);
         }
         if (position.hasOwnCommit()) {
@@ -53,12 +53,7 @@ final class TranslationRules {
         }
     }
 
-    private static boolean replacesUnstoredRewind(Position position) {
-        return position.pendingCommit != null
-                && position.checkpoints.stream()
-                        .allMatch(checkpoint -> checkpoint.getLineage().lacksRewind(position.lineage))
-                && Lineage.ROOT.lacksRewind(position.lineage);
-    }
+    
 
     static void confirmTranslation(GroupUpdate update, Position position, Translation translation) {
         if (position.getCommittedOffset() != translation.local().offset()) {
