@@ -15,7 +15,8 @@ final class ImportRules {
         boolean deletedElsewhere = !group.facts.deletions().includes(received.deletions());
         group.facts = group.facts.merge(received);
         if (deletedElsewhere) {
-            update.changePositions(null, position -> position.setFlag(Flag.DELETED_ELSEWHERE, position.hasOwnCommit()));
+            // A run that another site has continued has ended, unless it still has members.
+ update.changePositions(null, position -> position.setFlag(Flag.DELETED_ELSEWHERE, position.hasOwnCommit() && (!update.local.movedAway || update.isSubscribed(position))));
         }
         if (deleted) {
             update.requireFactsStore();
