@@ -148,15 +148,16 @@ final class ImportRules {
             position.earlierCommit = null;
         }
         position.lineage = lineage;
-        if (converted != null
-                && !(position.checkpoints.contains(converted)
-                        && converted.getLineage().equals(lineage))) {
-            Checkpoint current = position.findCheckpoint(update.site, lineage);
+        if (converted == null) {
+            return;
+        }
+        // The offset's lineage can have a concurrent rewind, with which the checkpoint would supersede its own continuations.
+        Lineage exported = converted.getLineage().join(returned.getLineage());
+        if (!position.checkpoints.contains(converted) || !converted.getLineage().equals(exported)) {
+            Checkpoint current = position.findCheckpoint(update.site, exported);
             if (current == null || mayBeFurther(converted.progress(), current.progress())) {
-                CheckpointRules.putCheckpoint(update, position, converted.withVersion(version));
-            } else if (!current.progress()
-                    .position()
-                    .equals(converted.progress().position())) {
+                CheckpointRules.putCheckpoint(update, position, converted.withVersion(version.withLineage(exported)));
+            } else if (!current.progress().position().equals(converted.progress().position())) {
                 position.clearFlags(Flag.CONVERTED);
             }
         }
