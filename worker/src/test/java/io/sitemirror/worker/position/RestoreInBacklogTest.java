@@ -3,7 +3,6 @@ package io.sitemirror.worker.position;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginPartition;
-import io.sitemirror.testing.KnownBug;
 import io.sitemirror.worker.kafka.group.GroupRecord;
 import io.sitemirror.worker.position.session.ShardId;
 import io.sitemirror.worker.testing.SimulatedLog;
@@ -66,14 +65,7 @@ class RestoreInBacklogTest {
         north.restoreWorkers();
         mesh.advanceSeconds(15);
 
-        KnownBug.Assertion assertion = () -> assertThat(harbor.readUnclampedOffset(GROUP))
-                .as("unclamped offset")
-                .isEqualTo(backupEndOffset);
-        if (EngineChoice.getDefault() != EngineChoice.LEGACY) {
-            KnownBug.expectFailure("clamped-position-skips-restored-origin", "unclamped offset", assertion);
-        } else {
-            assertion.run();
-        }
+        assertThat(harbor.readUnclampedOffset(GROUP)).as("unclamped offset").isEqualTo(backupEndOffset);
     }
 
     @Test

@@ -214,7 +214,7 @@ final class CheckpointSelector {
         } else if (local.kind() == LocalPosition.Kind.CLAMPED
                 && !checkpoint.version().seed()
                 && !selection.isIndependent()) {
-            unclamped = progress.withOffset(findProcessedEndOffset(progress)).position();
+            unclamped = log.findRetainedEnd(progress.withOffset(findProcessedEndOffset(progress)));
         }
         // A copy that does not know its recreated origin yet gives a new group its log start, which shows nothing.
         boolean firstFallback = local.kind() == LocalPosition.Kind.DIVERGED

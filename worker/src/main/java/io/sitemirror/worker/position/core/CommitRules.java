@@ -152,7 +152,7 @@ final class CommitRules {
         if (followsDeletion && local.hasRemovals) {
             RemovalRules.resetRemovedPositions(update, position.partition);
         }
-        
+
         local.hasRemovals = false;
         local.membersUnconfirmedUntilMs = 0;
         local.movedAway = false;
@@ -316,7 +316,10 @@ final class CommitRules {
             return null;
         }
         update.local.overriddenRewind = new LocalFacts.OverriddenRewind(position.partition, rewind.site(), timeMs);
-        update.changePositions(position.partition, idle -> overrideIdlePosition(update, idle, timeMs));
+        update.changePositions(position.partition, idle -> {
+            overrideIdlePosition(update, idle, timeMs);
+            undoRewind(update, idle, rewind, timeMs);
+        });
         return createSupersedingVersion(update, position, commit.timestampMs());
     }
 
@@ -325,6 +328,23 @@ final class CommitRules {
                 .filter(winner -> position.lineage.lacksRewind(winner.lineage()))
                 .findFirst()
                 .orElse(null);
+    }
+
+    /** An {@code assign()} consumer protects no idle partition, so its part of the {@code overridden} reset has been committed. */
+    private static void undoRewind(GroupUpdate update, Position position, Version overridden, long timeMs) {
+        String site = overridden.site();
+        long counter = overridden.lineage().rewinds().getCounter(site);
+        List<Version> winners = update.select(position).winners();
+        if (position.hasTranslation()
+                && !update.isSubscribed(position)
+                && counter != 0
+                && winners.stream()
+                        .allMatch(winner -> winner.site().equals(site)
+                                && winner.lineage().rewinds().getCounter(site) == counter)) {
+            position.listCheckpoints(update.site).stream()
+                    .findFirst()
+                    .ifPresent(own -> CommandRules.supersedeAll(update, position, own, timeMs));
+        }
     }
 
     /** Extends an override to a position of the running group whose rewind arrived about as long ago. */

@@ -152,7 +152,7 @@ public final class ConversionPlanner {
                         || (progress.exact()
                                 && Objects.equals(
                                         progress.gaps(), own.progress().gaps())
-                                && !own.progress().isInLostTail() 
+                                && !own.progress().isInLostTail()
                                 && log.hasReached(own.progress(), progress)));
         return new GroupEvent.Converted(position.partition, commit, version, offset, repeats ? null : progress);
     }

@@ -237,6 +237,7 @@ public final class FastPath {
         Progress progress = checkpoint.progress();
         if (!checkpoint.getLineage().equals(position.lineage)
                 || !progress.exact()
+                || !log.findRetainedEnd(progress).equals(progress.position())
                 || progress.staleEpoch() != OriginPosition.UNKNOWN_EPOCH
                 || position.hasOwnCommit() != checkpoint.getSite().equals(group.settings.site())) {
             return false;

@@ -1,5 +1,6 @@
 package io.sitemirror.worker.position.core;
 
+import io.sitemirror.client.OriginPosition;
 import java.util.List;
 import java.util.Set;
 import org.apache.kafka.common.TopicPartition;
@@ -136,6 +137,9 @@ public sealed interface GroupEvent {
 
     /** The broker holds {@code translation}, which this owner has planned. It follows {@link Translated} for a write. */
     record TranslationConfirmed(TopicPartition partition, Translation translation) implements PositionEvent {}
+
+    /** The origin has lost the records from {@code end} up to {@link Position#unclamped}, and reuses their offsets. */
+    record UnclampedLowered(TopicPartition partition, OriginPosition end) implements PositionEvent {}
 
     /** The committed offset is one of a deleted copy, so a translation may replace it. */
     record CommitOutdated(TopicPartition partition) implements PositionEvent {}

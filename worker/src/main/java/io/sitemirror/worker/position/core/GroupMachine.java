@@ -81,6 +81,10 @@ public final class GroupMachine {
             update.requireStore(position);
         } else if (event instanceof GroupEvent.LookupStarted started) {
             position.awaitedCheckpoint = started.checkpoint();
+        } else if (event instanceof GroupEvent.UnclampedLowered lowered) {
+            position.unclamped = lowered.end();
+            position.clampedEndOffset =
+                    Math.min(position.clampedEndOffset, lowered.end().offset());
         } else if (event instanceof GroupEvent.CommitOutdated) {
             TranslationRules.markOutdated(position);
         } else if (event instanceof GroupEvent.ReplayChecked checked) {

@@ -16,7 +16,11 @@ final class ImportRules {
         group.facts = group.facts.merge(received);
         if (deletedElsewhere) {
             // A run that another site has continued has ended, unless it still has members.
- update.changePositions(null, position -> position.setFlag(Flag.DELETED_ELSEWHERE, position.hasOwnCommit() && (!update.local.movedAway || update.isSubscribed(position))));
+            update.changePositions(
+                    null,
+                    position -> position.setFlag(
+                            Flag.DELETED_ELSEWHERE,
+                            position.hasOwnCommit() && (!update.local.movedAway || update.isSubscribed(position))));
         }
         if (deleted) {
             update.requireFactsStore();
@@ -151,13 +155,16 @@ final class ImportRules {
         if (converted == null) {
             return;
         }
-        // The offset's lineage can have a concurrent rewind, with which the checkpoint would supersede its own continuations.
+        // The offset's lineage can have a concurrent rewind, with which the checkpoint would supersede its own
+        // continuations.
         Lineage exported = converted.getLineage().join(returned.getLineage());
         if (!position.checkpoints.contains(converted) || !converted.getLineage().equals(exported)) {
             Checkpoint current = position.findCheckpoint(update.site, exported);
             if (current == null || mayBeFurther(converted.progress(), current.progress())) {
                 CheckpointRules.putCheckpoint(update, position, converted.withVersion(version.withLineage(exported)));
-            } else if (!current.progress().position().equals(converted.progress().position())) {
+            } else if (!current.progress()
+                    .position()
+                    .equals(converted.progress().position())) {
                 position.clearFlags(Flag.CONVERTED);
             }
         }

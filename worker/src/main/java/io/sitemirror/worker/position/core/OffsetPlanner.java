@@ -1,8 +1,10 @@
 package io.sitemirror.worker.position.core;
 
+import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.offsetsync.LocalPosition;
 import io.sitemirror.worker.position.core.Position.Flag;
 import io.sitemirror.worker.position.model.TranslationState;
+import java.util.Comparator;
 import java.util.Objects;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,10 @@ public final class OffsetPlanner {
             if (!group.acceptsNewOffsets(log.getCurrentTimeMs())) {
                 return NOTHING;
             }
+        }
+        OriginPosition retainedEnd = findLowerUnclamped(position, log);
+        if (retainedEnd != null) {
+            return new OffsetPlan.Prepare(new GroupEvent.UnclampedLowered(position.partition, retainedEnd), "");
         }
         CheckpointSelector selector = new CheckpointSelector(group, position, log);
         String site = settings.site();
@@ -90,6 +96,23 @@ public final class OffsetPlanner {
         LocalFacts local = group.local;
         return local.memberTopics.contains(group.getPartition(index).topic())
                 && !(local.movedAway && timeMs < local.membersUnconfirmedUntilMs);
+    }
+
+    /**
+     * Returns the end of the processed records that the origin still has, if that is below the unclamped position. The record
+     * filters of a running group, which gets no translation, would drop the records that have replaced the others.
+     */
+    private static @Nullable OriginPosition findLowerUnclamped(Position position, LogView log) {
+        OriginPosition unclamped = position.unclamped;
+        if (unclamped == null || log.findTopic() == null) {
+            return null;
+        }
+        return position.checkpoints.stream()
+                .map(checkpoint -> log.findRetainedEnd(checkpoint.progress()))
+                .filter(end -> end.topicId().equals(unclamped.topicId()))
+                .max(Comparator.comparingLong(OriginPosition::offset))
+                .filter(end -> end.offset() < unclamped.offset())
+                .orElse(null);
     }
 
     private static OffsetPlan createActivityWait(Group group, int index, LogView log, String source) {

@@ -245,10 +245,14 @@ public final class Position {
     }
 
     /** Returns whether the offset reflects a rewind that no checkpoint does. */
- boolean hasUnknownRewind() {
- return checkpoints.stream().map(Checkpoint::getLineage).reduce(Lineage.ROOT, Lineage::join).lacksRewind(lineage); }
+    boolean hasUnknownRewind() {
+        return checkpoints.stream()
+                .map(Checkpoint::getLineage)
+                .reduce(Lineage.ROOT, Lineage::join)
+                .lacksRewind(lineage);
+    }
 
- /** Returns the values of the stored fields, for comparisons. */
+    /** Returns the values of the stored fields, for comparisons. */
     public List<Object> listStoredValues() {
         return Arrays.asList(
                 partition,

@@ -98,9 +98,11 @@ final class RemovalRules {
     /** Rewinds the positions that were removed before the group's first commit after its deletion or expiry. */
     static void resetRemovedPositions(GroupUpdate update, TopicPartition committed) {
         // Other sites must be able to tell the restart from a reset.
- update.group.readPositions().stream().filter(position -> position.hasFlag(Flag.REMOVAL_UNCHECKED) && position.hasFlag(Flag.USED))
- .forEach(position -> update.group.facts = update.group.facts.addDeletion(update.site, position.recordTimestampMs));
- update.changePositions(committed, position -> {
+        update.group.readPositions().stream()
+                .filter(position -> position.hasFlag(Flag.REMOVAL_UNCHECKED) && position.hasFlag(Flag.USED))
+                .forEach(position ->
+                        update.group.facts = update.group.facts.addDeletion(update.site, position.recordTimestampMs));
+        update.changePositions(committed, position -> {
             if (position.hasFlag(Flag.REMOVAL_UNCHECKED) && !position.hasOffset()) {
                 position.setFlag(Flag.RESET_DUE, true);
             } else if (position.state == State.DELETED || position.state == State.EXPIRED) {

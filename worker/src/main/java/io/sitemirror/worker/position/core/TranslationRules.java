@@ -17,7 +17,8 @@ final class TranslationRules {
         if (position.plannedLineage != null) {
             position.lineage = position.plannedLineage;
             position.plannedLineage = null;
-        } else if (translated.offset() < position.getCommittedOffset() || (position.pendingCommit != null && position.hasUnknownRewind())) {
+        } else if (translated.offset() < position.getCommittedOffset()
+                || (position.pendingCommit != null && position.hasUnknownRewind())) {
             position.setFlag(Flag.UNEXPLAINED_REWIND, true);
         }
         if (position.hasOwnCommit()) {
@@ -52,8 +53,6 @@ final class TranslationRules {
             position.unclamped = null;
         }
     }
-
-    
 
     static void confirmTranslation(GroupUpdate update, Position position, Translation translation) {
         if (position.getCommittedOffset() != translation.local().offset()) {
