@@ -29,12 +29,31 @@ Applying the limits only for a few minutes per hour would lower the exposure, bu
 
 Wrong guesses: that an empty partition constrains nothing (its fence marker is older than every record), and that a temporary value could end in 999 (operators type such values).
 
+## Results
+
+One run each, on a small testbed with shared cores, so the times mean nothing.
+
+| Case | Before | After |
+|---|---|---|
+| Retention raised during an outage | 10 of 110 records | 110 |
+| Size margin of a tiered origin when unsent records were deleted | 484 s | -21 s |
+| Size-limited copy of 400 similar documents | Lacks 141 | Lacks none |
+| 50 tombstones expire while the target has no worker | Not run | 50 inferred; both sites have the same keys |
+| `DeleteRecords` on a transactional topic, and on 1,000 partitions | Not mirrored | Both copies start at the origin's first record; three of the 1,000 were compared |
+| `upgrade-test` from 023d4171 | | P1 to P7 held. Earlier origins answered every round; earlier peers refused, as expected. No record was old enough to be deleted. |
+
+Removing 11 mechanisms showed that two tests did not need theirs: the offset map alone excluded the forwarded headers, and the origin's last tombstones had been copied
+before the test removed them. Both tests now fail without it.
+
 ## Remaining
 
 - `DeleteRecords` names no topic ID. A leader that is paused between its last look at the catalog and the request could delete from a copy that was deleted and refilled meanwhile. `verify` would show it.
 - The copy of a deleted topic with unlimited retention stays. A deletion cannot be told from a restore to before the topic's creation unless the origin stores it.
 - An excluded topic counts as deleted, so its copy expires after the last known retention even if the origin has raised it since.
 - Digest requests take no relay, so a copy grows while only the direct path to its origin is cut.
+- Without the Delete ACL, the size limit has only a unit test, and no testbed has run the fallback.
+- `verify` cannot tell what a copy with a late `start`, or with a part of its adopted records, has deleted too early. The offset map has the start.
+- An origin still exports its record sizes and its repartition topics, which only a target that runs 023d4171 reads.
 - A round at 90,000 partitions is unmeasured.
 
 ## Earlier design: limits on each copy

@@ -156,7 +156,7 @@ final class FallbackLimits {
     }
 
     /** Returns twice the estimated size of the most that a partition must keep, or 0 while no partition exceeds that. */
-    private static long computeSizeLimit(
+    static long computeSizeLimit(
             RemoteTopic copy,
             Map<TopicPartition, Boundary> boundaries,
             Map<TopicPartition, Long> logEnds,
