@@ -75,11 +75,16 @@ public final class CheckpointInbox {
     public void addRelayedAdvance(String groupName, TopicPartition partition, Checkpoint checkpoint) {
         GroupState group = state.groups.get(groupName);
         PositionState position = group == null ? null : group.positions.get(partition);
-        if (position != null
-                && position.getUnmergedCheckpointCount() == 0
-                && checkpoint.version().equals(position.findVersion(checkpoint.getSite()))
-                && CheckpointRelay.isNewer(state.getScope(), position, checkpoint)) {
-            mergeCheckpoint(position, checkpoint);
+        CheckpointVersion known = position == null ? null : position.findVersion(checkpoint.getSite());
+        if (position == null
+                || known == null
+                || position.getUnmergedCheckpointCount() > 0
+                || !checkpoint.version().continuesRunOf(known)) {
+            return;
+        }
+        Checkpoint advance = checkpoint.withVersion(known);
+        if (CheckpointRelay.isNewer(state.getScope(), position, advance)) {
+            mergeCheckpoint(position, advance);
         }
     }
 

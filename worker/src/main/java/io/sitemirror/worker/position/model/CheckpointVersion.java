@@ -119,6 +119,13 @@ public record CheckpointVersion(
                 .build();
     }
 
+    /** Returns whether this is {@code earlier}, or differs only by a later run of its own site, as after a takeover. */
+    public boolean continuesRunOf(CheckpointVersion earlier) {
+        return runs.equals(earlier.runs.raiseCounter(site, getRun()))
+                && earlier.equals(new CheckpointVersion(
+                        site, kind, lineage, earlier.runs, passive, conflictSites, details, legacyOverrideCount));
+    }
+
     public long getRun() {
         return runs.getCounter(site);
     }
