@@ -3,6 +3,7 @@ package io.sitemirror.gateway;
 import io.sitemirror.gateway.route.Route;
 import io.sitemirror.gateway.route.RouteWatcher;
 import io.sitemirror.gateway.site.ActiveSite;
+import io.sitemirror.gateway.site.Deployment;
 import io.sitemirror.gateway.transport.Limits;
 import io.sitemirror.worker.config.MirrorConfig;
 import java.io.IOException;

@@ -5,11 +5,13 @@ import io.sitemirror.gateway.numbering.SiteSlots;
 import io.sitemirror.gateway.numbering.VirtualNodes;
 import io.sitemirror.gateway.route.Route;
 import io.sitemirror.gateway.route.RouteSwitch;
+import io.sitemirror.gateway.site.Deployment;
 import io.sitemirror.gateway.transport.Failures;
 import io.sitemirror.worker.config.HostPort;
 import io.sitemirror.worker.config.InvalidConfigException;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -120,6 +122,8 @@ public final class GatewayMain {
             mixinStandardHelpOptions = true,
             description = "Move a route's clients, or create the route.")
     static final class Switch implements Callable<Integer> {
+        private static final Duration READINESS_TIMEOUT = Duration.ofMinutes(5);
+
         @CommandLine.Mixin
         private RouteOptions route;
 
@@ -135,9 +139,12 @@ public final class GatewayMain {
                 description = "For a new route, the most sites that it can ever have had (default: 7).")
         private int slotCount = SiteSlots.DEFAULT_SLOT_COUNT;
 
+        @Option(names = "--force", description = "Leave a reachable site without waiting until the target is ready.")
+        private boolean force;
+
         @Override
         public Integer call() throws IOException, InterruptedException {
-            Route result = new RouteSwitch(new Deployment(route.configFile).createClients())
+            Route result = new RouteSwitch(new Deployment(route.configFile), force ? null : READINESS_TIMEOUT)
                     .switchRoute(route.name, site, slotCount);
             System.out.println("Generation " + result.generation() + " of route " + result.name() + " is at "
                     + result.activeSite() + ".");

@@ -35,6 +35,7 @@ public final class ClientSession implements RequestHandler {
     private final ClassicGroupHandler classicGroups;
     private final ConsumerGroupHandler consumerGroups;
     private final ProduceHandler produces;
+    private final MovedMember movedMember;
     private boolean authenticated;
 
     public ClientSession(SessionContext context, boolean requiresSasl) {
@@ -45,7 +46,8 @@ public final class ClientSession implements RequestHandler {
         fetches = new FetchHandler(context, access);
         offsetLists = new ListOffsetsHandler(context, access);
         commits = new OffsetCommitHandler(context, access);
-        offsetFetches = new OffsetFetchHandler(context, access);
+        movedMember = new MovedMember(context.route());
+        offsetFetches = new OffsetFetchHandler(context, access, movedMember);
         classicGroups = new ClassicGroupHandler(context);
         consumerGroups = new ConsumerGroupHandler(context);
         produces = new ProduceHandler(context);
@@ -90,7 +92,11 @@ public final class ClientSession implements RequestHandler {
         return switch (request.getApi()) {
             case FETCH -> fetches.fetchRecords(request, (FetchRequestData) body);
             case PRODUCE -> produces.produceRecords(request, (ProduceRequestData) body);
-            default -> handleControlRequest(request, body).thenApply(request::createReply);
+            default ->
+                handleControlRequest(request, body).thenApply(response -> {
+                    movedMember.observeExchange(body, response);
+                    return request.createReply(response);
+                });
         };
     }
 

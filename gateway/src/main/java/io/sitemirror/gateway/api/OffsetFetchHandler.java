@@ -41,8 +41,10 @@ final class OffsetFetchHandler {
 
     private final SessionContext context;
     private final TopicAccess access;
+    private final MovedMember movedMember;
 
-    OffsetFetchHandler(SessionContext context, TopicAccess access) {
+    OffsetFetchHandler(SessionContext context, TopicAccess access, MovedMember movedMember) {
+        this.movedMember = movedMember;
         this.context = context;
         this.access = access;
     }
@@ -194,7 +196,7 @@ final class OffsetFetchHandler {
             result.setMetadata(commit.metadata()).setErrorCode(commit.errorCode());
             if (error != Errors.NONE || commit.committedOffset() < 0) {
                 boolean startsAtBeginning =
-                        error == Errors.NONE && commit.committedOffset() == -1 && group.ranElsewhere();
+                        error == Errors.NONE && commit.committedOffset() == -1 && mayHaveUnreadRecords(group, log);
                 return completedFuture(result.setCommittedOffset(
                         startsAtBeginning ? VirtualOffsets.BEGINNING : commit.committedOffset()));
             }
@@ -203,6 +205,16 @@ final class OffsetFetchHandler {
                     .findCommittedPosition(log, commit.committedOffset(), commit.committedLeaderEpoch())
                     .thenApply(position ->
                             result.setCommittedOffset(unclampPosition(group, log, commit.committedOffset(), position)));
+        }
+
+        /** Returns whether a group without a commit in {@code log} has already started, so that its reset policy could skip records. */
+        private boolean mayHaveUnreadRecords(GroupPositions.GroupView group, PartitionLog log) {
+            String localTopic = log.getPartition().topic();
+            List<String> origins = context.getNamespace()
+                    .listLocalTopics(requireNonNull(context.getNamespace().toVirtualTopic(localTopic)));
+            boolean isNewOrigin = !group.committedTopics().contains(localTopic)
+                    && origins.stream().anyMatch(group.committedTopics()::contains);
+            return group.ranElsewhere() || movedMember.isMemberOf(body.groupId()) || isNewOrigin;
         }
 
         /** Returns the group's checkpoint if the committed offset is its clamped translation, and otherwise {@code position}. */

@@ -3,6 +3,8 @@ package io.sitemirror.gateway.route;
 import static java.util.Objects.requireNonNull;
 
 import io.sitemirror.gateway.numbering.SiteSlots;
+import io.sitemirror.gateway.site.Deployment;
+import io.sitemirror.gateway.site.SiteReadiness;
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.kafka.KafkaClients;
 import java.io.IOException;
@@ -20,6 +22,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,18 +33,26 @@ public final class RouteSwitch {
     /** A dark site delays a switch by this much. */
     private static final Duration OPTIONAL_SITE_TIMEOUT = Duration.ofSeconds(1);
 
+    private final Deployment deployment;
+    private final @Nullable Duration readinessTimeout;
     private final Map<String, KafkaClients> clientsBySite;
 
-    /** {@code clientsBySite} has all configured sites, in the order in which new ones get their slots. */
-    public RouteSwitch(Map<String, KafkaClients> clientsBySite) {
-        this.clientsBySite = clientsBySite;
+    /**
+     * Creates the command. New sites get their slots in the order of the configuration file.
+     *
+     * @param readinessTimeout how long a switch away from a reachable site waits for its target; null if it does not check
+     */
+    public RouteSwitch(Deployment deployment, @Nullable Duration readinessTimeout) {
+        this.deployment = deployment;
+        this.readinessTimeout = readinessTimeout;
+        clientsBySite = deployment.createClients();
     }
 
     /**
      * Stores the next generation at {@code targetSite} and at every other reachable site, and returns it.
      *
      * @param slotCount applies only if the route does not exist
-     * @throws IOException if the target is unreachable, or another site is and the numbering would change
+     * @throws IOException if the target is unreachable or not ready, or another site is unreachable and the numbering would change
      */
     public Route switchRoute(String name, String targetSite, int slotCount) throws IOException, InterruptedException {
         List<String> sites = List.copyOf(clientsBySite.keySet());
@@ -63,6 +74,11 @@ public final class RouteSwitch {
                 boolean renumbers = latest == null || !latest.slots().equals(route.slots());
                 List<String> requiredSites = renumbers ? sites : List.of(route.activeSite());
                 if (reachableSites.containsAll(requiredSites)) {
+                    if (latest != null
+                            && !latest.activeSite().equals(route.activeSite())
+                            && reachableSites.contains(latest.activeSite())) {
+                        awaitTarget(route.activeSite());
+                    }
                     break;
                 }
                 if (System.nanoTime() - deadlineNanos > 0) {
@@ -77,6 +93,16 @@ public final class RouteSwitch {
         }
         storeAtSites(route, reachableSites);
         return route;
+    }
+
+    private void awaitTarget(String site) throws IOException, InterruptedException {
+        List<String> failures = readinessTimeout == null
+                ? List.of()
+                : SiteReadiness.awaitReadiness(deployment.getConfig(site), site, readinessTimeout);
+        if (!failures.isEmpty()) {
+            throw new IOException("Site " + site + " is not ready after " + readinessTimeout + ": "
+                    + String.join(" ", failures) + " With --force, the clients move now and can repeat more records.");
+        }
     }
 
     private void storeAtSites(Route route, List<String> reachableSites) throws IOException, InterruptedException {

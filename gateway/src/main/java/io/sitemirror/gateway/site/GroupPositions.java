@@ -12,11 +12,15 @@ public interface GroupPositions {
      * The state of a group at the site.
      *
      * @param ranElsewhere whether another site has committed any of its positions
+     * @param committedTopics the local topics in which it has a committed offset
      * @param pendingPartitions the local partitions whose translation is not yet committed
      * @param clampedPartitions the local partitions whose checkpoint is beyond the copy
      */
     record GroupView(
-            boolean ranElsewhere, Set<TopicPartition> pendingPartitions, Set<TopicPartition> clampedPartitions) {}
+            boolean ranElsewhere,
+            Set<String> committedTopics,
+            Set<TopicPartition> pendingPartitions,
+            Set<TopicPartition> clampedPartitions) {}
 
     /** Asks the owner of the group's position shard. Fails if the shard has no owner, or has not been loaded. */
     CompletableFuture<GroupView> fetchGroup(String groupId);

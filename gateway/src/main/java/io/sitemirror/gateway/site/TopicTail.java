@@ -36,6 +36,7 @@ public final class TopicTail implements AutoCloseable {
     private final Runnable onCurrent;
 
     private volatile boolean closed;
+    private volatile boolean current;
     private boolean failing;
 
     /**
@@ -69,6 +70,11 @@ public final class TopicTail implements AutoCloseable {
         return loaded;
     }
 
+    /** Returns false from a failure until the topic has been read again, while {@code onRecord} gets outdated records. */
+    public boolean isCurrent() {
+        return current;
+    }
+
     @Override
     public void close() {
         closed = true;
@@ -77,10 +83,12 @@ public final class TopicTail implements AutoCloseable {
     private void readUntilClosed() {
         while (!closed) {
             try (KafkaConsumer<byte[], byte[]> consumer = clients.createConsumer(
-                    "gateway", IsolationLevel.READ_UNCOMMITTED, Map.of(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, (int)
+                    "gateway", IsolationLevel.READ_COMMITTED, Map.of(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, (int)
                             POLL_TIMEOUT.toMillis()))) {
                 readTopic(consumer);
+                current = false;
             } catch (KafkaException e) {
+                current = false;
                 if (!failing && !closed) {
                     LOG.warn("Cannot read {} at {}: {}", topic, site, e.toString());
                 }
@@ -94,10 +102,12 @@ public final class TopicTail implements AutoCloseable {
     private void readTopic(KafkaConsumer<byte[], byte[]> consumer) {
         List<TopicPartition> partitions = listPartitions(consumer);
         while (partitions.isEmpty() && !closed) {
+            current = true;
             loaded.complete(null);
             LockSupport.parkNanos(RETRY_DELAY.toNanos());
             partitions = listPartitions(consumer);
         }
+        current = false;
         consumer.assign(partitions);
         Map<TopicPartition, Long> unreachedEnds = new HashMap<>(consumer.endOffsets(partitions, REQUEST_TIMEOUT));
         failing = false;
@@ -107,6 +117,7 @@ public final class TopicTail implements AutoCloseable {
                     .entrySet()
                     .removeIf(end -> consumer.position(end.getKey(), REQUEST_TIMEOUT) >= end.getValue());
             if (unreachedEnds.isEmpty()) {
+                current = true;
                 onCurrent.run();
                 loaded.complete(null);
             }

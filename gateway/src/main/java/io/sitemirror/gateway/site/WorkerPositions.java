@@ -61,6 +61,10 @@ final class WorkerPositions implements GroupPositions, AutoCloseable {
 
     @Override
     public CompletableFuture<GroupView> fetchGroup(String groupId) {
+        if (!tail.isCurrent()) {
+            return failedFuture(
+                    new IOException(ClampedPosition.TOPIC + " at " + site + " has not been read to its end"));
+        }
         try {
             return CompletableFuture.supplyAsync(() -> queryGroup(groupId), queries)
                     .orTimeout(QUERY_TIMEOUT_SECONDS, TimeUnit.SECONDS);
@@ -90,6 +94,10 @@ final class WorkerPositions implements GroupPositions, AutoCloseable {
                     positions.stream()
                             .anyMatch(position -> !position.source().isEmpty()
                                     && !position.source().equals(site)),
+                    positions.stream()
+                            .filter(position -> position.committedOffset() >= 0)
+                            .map(PositionReport::topic)
+                            .collect(Collectors.toSet()),
                     selectPartitions(positions, TranslationState.PENDING),
                     selectPartitions(positions, TranslationState.CLAMPED));
         } catch (IOException e) {

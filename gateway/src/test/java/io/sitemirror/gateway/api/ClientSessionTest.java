@@ -163,8 +163,25 @@ class ClientSessionTest {
     @Test
     void groupThatRanElsewhereNeverUsesItsResetPolicy() throws Exception {
         assertThat(fetchCommit(COPY_PARTITION).committedOffset()).isEqualTo(-1);
-        site.groupViews = () -> completedFuture(new GroupPositions.GroupView(true, Set.of(), Set.of()));
+        site.groupViews = () -> completedFuture(new GroupPositions.GroupView(true, Set.of(), Set.of(), Set.of()));
         assertThat(fetchCommit(COPY_PARTITION).committedOffset()).isEqualTo(VirtualOffsets.BEGINNING);
+    }
+
+    @Test
+    void movedMemberNeverUsesItsResetPolicy() throws Exception {
+        callSession(
+                session,
+                new ConsumerGroupHeartbeatRequestData().setGroupId("billing").setMemberEpoch(4),
+                1);
+        assertThat(fetchCommit(COPY_PARTITION).committedOffset()).isEqualTo(VirtualOffsets.BEGINNING);
+    }
+
+    @Test
+    void newOriginOfACommittedTopicIsReadFromItsBeginning() throws Exception {
+        site.groupViews =
+                () -> completedFuture(new GroupPositions.GroupView(false, Set.of("orders"), Set.of(), Set.of()));
+        assertThat(fetchCommit(COPY_PARTITION).committedOffset()).isEqualTo(VirtualOffsets.BEGINNING);
+        assertThat(fetchCommit(ORIGIN_PARTITION).committedOffset()).isEqualTo(-1);
     }
 
     @Test
@@ -175,9 +192,9 @@ class ClientSessionTest {
         site.groupViews = () -> {
             site.groupViews = () -> {
                 site.commits.get(LOCAL_COPY).setCommittedOffset(2);
-                return completedFuture(new GroupPositions.GroupView(true, Set.of(), Set.of()));
+                return completedFuture(new GroupPositions.GroupView(true, Set.of(), Set.of(), Set.of()));
             };
-            return completedFuture(new GroupPositions.GroupView(true, Set.of(LOCAL_COPY), Set.of()));
+            return completedFuture(new GroupPositions.GroupView(true, Set.of(), Set.of(LOCAL_COPY), Set.of()));
         };
         assertThat(fetchCommit(COPY_PARTITION).committedOffset()).isEqualTo(102);
     }

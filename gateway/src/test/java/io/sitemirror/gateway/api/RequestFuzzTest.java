@@ -20,7 +20,7 @@ import org.apache.kafka.common.utils.Utils;
 
 /** Any bytes end in a response or in a closed connection, with bounded memory and no leaked buffer. */
 public class RequestFuzzTest {
-    private static final long MAX_ALLOCATED_BYTES = 16 << 20;
+    private static final long MAX_ALLOCATED_BYTES = 2 << 20;
 
     /** The entry point for Jazzer. */
     public static void fuzzerTestOneInput(byte[] input) throws Exception {
@@ -28,12 +28,16 @@ public class RequestFuzzTest {
         site.copy.appendCopies(0, 100, 10);
         for (ListenerRole role : ListenerRole.values()) {
             try {
-                ByteBuffer frame = removeWait(ByteBuffer.wrap(input.clone()));
-                SimulatedSite.callSession(site.openSession(role, SimulatedSite.BROKER_ID), frame);
+                SimulatedSite.callSession(site.openSession(role, SimulatedSite.BROKER_ID), removeWait(input));
             } catch (ExecutionException e) {
                 assertThat(e.getCause()).isInstanceOf(RuntimeException.class);
             }
         }
+        // By now the parser's classes are loaded.
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long startBytes = threads.getCurrentThreadAllocatedBytes();
+        removeWait(input);
+        assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(MAX_ALLOCATED_BYTES);
         assertThat(site.responseBuffers).allMatch(buffer -> buffer.refCnt() == 0);
     }
 
@@ -54,10 +58,9 @@ public class RequestFuzzTest {
         fuzzerTestOneInput(random.nextInt(10) == 0 ? Arrays.copyOf(bytes, random.nextInt(bytes.length)) : bytes);
     }
 
-    /** Parses the request on this thread to measure its allocation, and removes a fetch's wait. */
-    private static ByteBuffer removeWait(ByteBuffer frame) {
-        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-        long startBytes = threads.getCurrentThreadAllocatedBytes();
+    /** Returns a copy of {@code input}, in which a fetch does not wait. */
+    private static ByteBuffer removeWait(byte[] input) {
+        ByteBuffer frame = ByteBuffer.wrap(input.clone());
         try {
             Request request = Request.parse(frame.duplicate());
             return request.body() instanceof FetchRequestData fetch
@@ -65,8 +68,6 @@ public class RequestFuzzTest {
                     : frame;
         } catch (RuntimeException e) {
             return frame;
-        } finally {
-            assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(MAX_ALLOCATED_BYTES);
         }
     }
 }

@@ -95,7 +95,8 @@ final class SimulatedSite implements BrokerChannel, GroupPositions, LogAccess {
     final Set<String> deniedTopics = new HashSet<>();
     final List<ApiMessage> requests = new ArrayList<>();
     final List<ByteBuf> responseBuffers = new ArrayList<>();
-    Supplier<CompletableFuture<GroupView>> groupViews = () -> completedFuture(new GroupView(false, Set.of(), Set.of()));
+    Supplier<CompletableFuture<GroupView>> groupViews =
+            () -> completedFuture(new GroupView(false, Set.of(), Set.of(), Set.of()));
     ClampedPosition clampedPosition;
     Errors fetchError = Errors.NONE;
     boolean authenticated = true;

@@ -16,6 +16,7 @@ import io.sitemirror.gateway.numbering.VirtualNodes;
 import io.sitemirror.gateway.route.Route;
 import io.sitemirror.gateway.testing.FreePorts;
 import io.sitemirror.gateway.testing.RawClient;
+import io.sitemirror.gateway.testing.TlsProperties;
 import io.sitemirror.gateway.transport.Limits;
 import io.sitemirror.worker.config.HostPort;
 import io.sitemirror.worker.kafka.KafkaClients;
@@ -45,7 +46,6 @@ import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.config.ConfigDef;
-import org.apache.kafka.common.config.types.Password;
 import org.apache.kafka.common.errors.GroupAuthorizationException;
 import org.apache.kafka.common.errors.SaslAuthenticationException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
@@ -238,7 +238,7 @@ class SecureSiteIT {
         site = new SiteContext(namespace, partitions, new SearchingLookup(brokers), new GroupPositions() {
             @Override
             public CompletableFuture<GroupView> fetchGroup(String groupId) {
-                return completedFuture(new GroupView(false, Set.of(), Set.of()));
+                return completedFuture(new GroupView(false, Set.of(), Set.of(), Set.of()));
             }
 
             @Override
@@ -261,7 +261,7 @@ class SecureSiteIT {
                 role,
                 new HostPort("127.0.0.1", port),
                 new VirtualNodes(new HostPort("localhost", port), 1),
-                toStrings(cluster.brokers().get(0).config().originalsWithPrefix("ssl.", false)));
+                TlsProperties.toStrings(cluster.brokers().get(0).config().originalsWithPrefix("ssl.", false)));
     }
 
     private static AclBinding allowOperation(ResourceType type, String name, AclOperation operation) {
@@ -286,7 +286,8 @@ class SecureSiteIT {
 
     private static Map<String, String> createProperties(
             String bootstrapServers, String mechanism, String user, String password) {
-        Map<String, String> properties = toStrings(cluster.sslManager().createClientSslConfig());
+        Map<String, String> properties =
+                TlsProperties.toStrings(cluster.sslManager().createClientSslConfig());
         Class<?> module = mechanism.equals("PLAIN") ? PlainLoginModule.class : ScramLoginModule.class;
         properties.putAll(Map.of(
                 "bootstrap.servers",
@@ -298,17 +299,5 @@ class SecureSiteIT {
                 "sasl.jaas.config",
                 "%s required username=\"%s\" password=\"%s\";".formatted(module.getName(), user, password)));
         return properties;
-    }
-
-    private static Map<String, String> toStrings(Map<String, Object> properties) {
-        Map<String, String> result = new HashMap<>();
-        properties.forEach((name, value) -> result.put(
-                name,
-                value instanceof Password password
-                        ? password.value()
-                        : value instanceof List
-                                ? ConfigDef.convertToString(value, ConfigDef.Type.LIST)
-                                : value.toString()));
-        return result;
     }
 }

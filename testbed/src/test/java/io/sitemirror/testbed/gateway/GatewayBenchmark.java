@@ -3,11 +3,11 @@ package io.sitemirror.testbed.gateway;
 import static io.sitemirror.testbed.launcher.Testbed.EAST;
 import static io.sitemirror.testbed.launcher.Testbed.NORTH;
 
-import io.sitemirror.gateway.Deployment;
 import io.sitemirror.gateway.GatewayMain;
 import io.sitemirror.gateway.numbering.SiteSlots;
 import io.sitemirror.gateway.numbering.VirtualOffsets;
 import io.sitemirror.gateway.route.RouteSwitch;
+import io.sitemirror.gateway.site.Deployment;
 import io.sitemirror.testbed.launcher.JvmProfile;
 import io.sitemirror.testbed.launcher.Testbed;
 import io.sitemirror.testbed.launcher.TestbedOptions;
@@ -95,7 +95,7 @@ public final class GatewayBenchmark {
         writeTopic("compressed", LARGE_RECORD_COUNT, "zstd");
         for (int round = 0; round < ROUND_COUNT; round++) {
             for (String site : List.of(NORTH, EAST)) {
-                new RouteSwitch(new Deployment(testbed.getConfigFile()).createClients())
+                new RouteSwitch(new Deployment(testbed.getConfigFile()), null)
                         .switchRoute("default", site, SiteSlots.DEFAULT_SLOT_COUNT);
                 Thread.sleep(2_000);
                 String label = "round=" + round + (site.equals(NORTH) ? " origin" : " copy");

@@ -3,6 +3,7 @@ package io.sitemirror.testbed.gateway;
 import static io.sitemirror.testbed.launcher.Testbed.HARBOR;
 import static io.sitemirror.testbed.launcher.Testbed.NORTH;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.sitemirror.testbed.launcher.JvmProfile;
@@ -70,7 +71,7 @@ class GatewayFaultsIT {
             testbed.startSite(NORTH);
             fixture.awaitDelivery();
             fixture.printResults("return");
-            fixture.switchRoute(NORTH);
+            fixture.switchRoute(NORTH, GatewayFixture.TIMEOUT);
             fixture.awaitDelivery();
             fixture.printResults("failback");
             fixture.restartGateway();
@@ -96,6 +97,43 @@ class GatewayFaultsIT {
             restoreNorth();
             fixture.awaitDelivery();
             assertFewRepeats(fixture);
+        }
+    }
+
+    @Test
+    void groupWithoutACheckpointAtTheTargetSkipsNothing() throws Exception {
+        try (GatewayFixture fixture = new GatewayFixture(testbed, "unmirrored")) {
+            testbed.cutSite(NORTH);
+            fixture.startGroups(false);
+            fixture.startWrites();
+            fixture.writeDirectly(HARBOR, 10);
+            // The writes continue at Harbor while the groups rebalance there.
+            fixture.switchRoute(HARBOR);
+            fixture.awaitDelivery();
+        }
+    }
+
+    @Test
+    void plannedSwitchRefusesASiteThatIsNotReady() throws Exception {
+        try (GatewayFixture fixture = new GatewayFixture(testbed, "unready")) {
+            testbed.killWorker(HARBOR, 0);
+            try {
+                assertThatThrownBy(() -> fixture.switchRoute(HARBOR, Duration.ZERO))
+                        .hasMessageContaining("not ready");
+            } finally {
+                testbed.startWorkers(HARBOR);
+            }
+        }
+    }
+
+    @Test
+    void runningGroupsReadANewOriginFromItsStart() throws Exception {
+        try (GatewayFixture fixture = new GatewayFixture(testbed, "extended")) {
+            fixture.startClients();
+            fixture.createTopic(Testbed.EAST, 2);
+            fixture.writeDirectly(Testbed.EAST, 30);
+            fixture.awaitDelivery();
+            fixture.printResults("new origin");
         }
     }
 

@@ -4,7 +4,6 @@ import static io.sitemirror.testbed.launcher.Testbed.NORTH;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.sitemirror.gateway.Deployment;
 import io.sitemirror.gateway.Gateway;
 import io.sitemirror.gateway.ListenerOptions;
 import io.sitemirror.gateway.api.ListenerRole;
@@ -12,6 +11,7 @@ import io.sitemirror.gateway.numbering.SiteSlots;
 import io.sitemirror.gateway.numbering.VirtualNodes;
 import io.sitemirror.gateway.route.Route;
 import io.sitemirror.gateway.route.RouteSwitch;
+import io.sitemirror.gateway.site.Deployment;
 import io.sitemirror.testbed.launcher.Testbed;
 import io.sitemirror.worker.config.HostPort;
 import java.io.File;
@@ -122,8 +122,8 @@ final class GatewayFixture implements AutoCloseable {
         return acknowledgedValues;
     }
 
-    /** Starts one group of each kind with {@code auto.offset.reset=latest}, and returns once each reads every partition. */
-    void startClients() throws Exception {
+    /** Starts one group of each kind with {@code auto.offset.reset=latest}, and returns once each reads North's partitions. */
+    void startGroups(boolean readsHarbor) throws Exception {
         for (RunningGroup.Kind kind : RunningGroup.Kind.values()) {
             if (kind != RunningGroup.Kind.LIBRDKAFKA || isKcatExpected()) {
                 groups.add(new RunningGroup(kind, getConsumerAddress(), name + "-" + kind, name, "latest"));
@@ -132,15 +132,20 @@ final class GatewayFixture implements AutoCloseable {
         await().atMost(TIMEOUT).until(() -> {
             acknowledgedValues.clear();
             writeDirectly(NORTH, 3);
-            writeDirectly(Testbed.HARBOR, 2);
+            if (readsHarbor) {
+                writeDirectly(Testbed.HARBOR, 2);
+            }
             Thread.sleep(RunningGroup.COMMIT_INTERVAL_MS);
             return groups.stream().allMatch(group -> group.getValues().containsAll(acknowledgedValues));
         });
-        producer = createProducer(Map.of("bootstrap.servers", "127.0.0.1:" + (port + LISTENER_PORT_COUNT)));
-        writing = true;
-        writer.scheduleWithFixedDelay(this::writeThroughGateway, 0, WRITE_INTERVAL_MS, TimeUnit.MILLISECONDS);
+    }
+
+    /** Starts the groups and the producer, and returns once Harbor has a position of each group in each partition. */
+    void startClients() throws Exception {
+        startGroups(true);
+        startWrites();
         awaitDelivery();
-        // A move before a group's first checkpoint starts at its reset policy.
+
         for (RunningGroup group : groups) {
             try (Admin admin = createAdmin(Testbed.HARBOR)) {
                 await().atMost(TIMEOUT)
@@ -158,6 +163,12 @@ final class GatewayFixture implements AutoCloseable {
         }
     }
 
+    void startWrites() {
+        producer = createProducer(Map.of("bootstrap.servers", "127.0.0.1:" + (port + LISTENER_PORT_COUNT)));
+        writing = true;
+        writer.scheduleWithFixedDelay(this::writeThroughGateway, 0, WRITE_INTERVAL_MS, TimeUnit.MILLISECONDS);
+    }
+
     /** Returns once all writes through the gateway are acknowledged. */
     void pauseWrites() throws Exception {
         writing = false;
@@ -165,7 +176,13 @@ final class GatewayFixture implements AutoCloseable {
     }
 
     void switchRoute(String site) throws Exception {
-        Route route = new RouteSwitch(deployment.createClients()).switchRoute(name, site, SiteSlots.DEFAULT_SLOT_COUNT);
+        switchRoute(site, null);
+    }
+
+    /** {@code readinessTimeout} is null for a forced switch. */
+    void switchRoute(String site, Duration readinessTimeout) throws Exception {
+        Route route =
+                new RouteSwitch(deployment, readinessTimeout).switchRoute(name, site, SiteSlots.DEFAULT_SLOT_COUNT);
         await().atMost(TIMEOUT).until(() -> route.equals(gateway.getServedRoute()));
         awaitRejoin(site);
     }

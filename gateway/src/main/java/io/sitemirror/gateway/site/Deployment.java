@@ -1,4 +1,4 @@
-package io.sitemirror.gateway;
+package io.sitemirror.gateway.site;
 
 import static java.util.Objects.requireNonNull;
 
@@ -30,7 +30,7 @@ public final class Deployment {
     }
 
     /** @throws IllegalArgumentException if {@code site} is not configured */
-    MirrorConfig getConfig(String site) {
+    public MirrorConfig getConfig(String site) {
         return requireNonNull(configsBySite.get(MirrorConfig.findSite(site, configsBySite.keySet())));
     }
 }

@@ -1,0 +1,51 @@
+package io.sitemirror.gateway.site;
+
+import io.sitemirror.worker.config.HostPort;
+import io.sitemirror.worker.config.MirrorConfig;
+import io.sitemirror.worker.http.StatusService;
+import io.sitemirror.worker.link.netty.NettyTransport;
+import io.sitemirror.worker.status.Readiness;
+import io.sitemirror.worker.status.SiteStatus;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+
+/** Asks a site's workers what {@code /ready} would answer. */
+public final class SiteReadiness {
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
+    private static final long POLL_INTERVAL_MS = 500;
+
+    private SiteReadiness() {}
+
+    /** Waits until {@code site} is ready, at most for {@code timeout}, and returns the reasons why it is not. */
+    public static List<String> awaitReadiness(MirrorConfig config, String site, Duration timeout)
+            throws IOException, InterruptedException {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        try (NettyTransport transport = NettyTransport.startClient(site, config)) {
+            List<String> failures = fetchFailures(transport, config, site);
+            while (!failures.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
+                Thread.sleep(POLL_INTERVAL_MS);
+                failures = fetchFailures(transport, config, site);
+            }
+            return failures;
+        }
+    }
+
+    private static List<String> fetchFailures(NettyTransport transport, MirrorConfig config, String site)
+            throws InterruptedException {
+        List<String> failures = new ArrayList<>();
+        for (HostPort worker : config.getSite(site).workers()) {
+            try {
+                SiteStatus status = StatusService.requestSiteStatus(transport, site, worker, REQUEST_TIMEOUT)
+                        .get();
+                return new Readiness(status, List.of(), Set.of()).getFailures();
+            } catch (ExecutionException e) {
+                failures.add("Worker " + worker + " does not answer: " + e.getCause() + ".");
+            }
+        }
+        return failures;
+    }
+}
