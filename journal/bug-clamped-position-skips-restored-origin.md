@@ -49,5 +49,5 @@ The marks also assume that the backup had the epoch before that of the lost comm
 
 ## With history IDs
 
-In the group state machine, a checkpoint carries its [history ID](history-ids.md), and `RestoreInBacklogTest.positionOfACutOffThirdSitePassesNoNewRecord` passes. The position that is published for the interceptor has no ID, so it must be lowered
-to the point of divergence. `recordFilterDropsNoNewRecord` is expected to fail on that engine until it is.
+In the group state machine, a checkpoint carries its [history ID](history-ids.md), and `RestoreInBacklogTest.positionOfACutOffThirdSitePassesNoNewRecord` passes. The position that is published for the interceptor has no ID, so the planner lowers it
+to the point of divergence, also while the group has members. `recordFilterDropsNoNewRecord` failed on that engine without that.

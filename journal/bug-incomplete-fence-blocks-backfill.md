@@ -8,3 +8,6 @@ successor, and was not attempted. `OpenSinkBugsTest.copiesOldTimestampsWhileKafk
 
 **Failed attempt.** Writing old timestamps under a claim while the primary ID is stalled made that test pass. But in 8 of 1,000 seeds of `SinkSimulationTest`, the first being 149, the simulation failed; there, a copy was no longer a prefix of its origin.
 That trades a reported delay for a wrong copy, so it was undone.
+
+**Not attempted.** A generation in the catalog would give all owners the same successor ID. Its markers fence nobody, so the first owner would have to wait out the former one's connections, 11 minutes by default, as after an expired ID.
+`Predecessors` would also have to follow the right to append across the two IDs.

@@ -9,3 +9,8 @@ Reporting both as `origin_unverified` was rejected: the second is the normal sta
 
 No declaration by an operator could recover the records, because the origin has deleted them.
 `OpenRecordBugsTest.reportsADeletedRecordAtAnOffsetThatARestoreReused` is expected to fail.
+
+## With history IDs
+
+That the snapshot restores the workers' data is what now shows the restore: the reused epoch gets another [history ID](history-ids.md). `HistoryIdTest.reportsARestoreWhoseRecordsRetentionHasDeleted` passes.
+The expected failure remains for a broker that continues its leader epoch.

@@ -42,7 +42,6 @@ would copy that whole epoch again. An epoch gets an ID only once it has a record
 | Item | Next step |
 |---|---|
 | Only the group state machine puts IDs into checkpoints | When it is the only engine, delete `markReusedEpoch`, `OriginReturns` and the `CopyEnd` verdicts. `withPassedGaps` and `limitAmbiguousTranslation` still serve positions without an ID. |
-| The unclamped position for the interceptor has no ID | Lower it with `LogView.findRetainedEnd` when the history changes, also while the group has members |
 | A gap has no ID | Its start counts only if one history fits it, so restoring one backup twice can repeat a tail |
 | A peer's copy sends no IDs | Send the segment's chain with `CopyFound` |
 | A restore within one leader epoch keeps its ID and incarnation | None known; see the first wrong guess |
