@@ -21,3 +21,12 @@ commits then become compactable after about a minute instead of about 17, and a 
 The addition is not stored, and readiness ignores it. Until a starting worker has read the stored times, the age is unknown; it was the worker's uptime.
 
 **Tests.** `SettingsCheckTest`, `ClusterCheckIT`, `ReadinessTest`, `HttpEndpointsIT`, `OpenTakeoverBugsTest.ageCoversADeferredCheckpointThatATakeoverHasLost`.
+
+With the verdicts, the readiness conditions and the added age disabled together, each of these classes failed. A testbed with three brokers and two workers per site passes `check` with three warnings.
+No test covers a cluster that hides `__consumer_offsets`, a missing Delete ACL, or the unknown age of a starting worker.
+
+**Next, in order.**
+
+1. `copy_retention_differs` is advisory, but also reports a policy that can delete records. Give that case a kind of its own.
+2. Decide whether `position_rewound` is advisory.
+3. An origin's `check` does not show that a target withholds a topic, and no target's does before workers run.

@@ -34,4 +34,6 @@ Connect creates the config topic last, so the rule that needs all three names ho
 
 The same admission pauses all copies while `producer.id.expiration.ms` is below `connections.max.idle.ms`, or that is above an hour. Both let a paused worker's batch outlast its fence (`ExpirationTest`).
 
-**Tests.** `CopyAdmissionIT`, `TopicAccessTest`, `PrivateTopicsTest`.
+**Tests.** `CopyAdmissionIT`, `TopicAccessTest`, `PrivateTopicsTest`. With the admission, the import and the name rules disabled, all 8 tests of the first failed.
+
+**Not measured.** Every leader now lists all ACLs in each cycle, also without `sync-acls`. The cost with many thousands of ACLs is unknown.

@@ -25,4 +25,4 @@ would cost a fetch per partition for each poll of a mass move, on the thread tha
 - The sink finds a foreign record only after its own next append. A crash before the incident is stored leaves it below the tail that a successor reads.
 - Acknowledged keys are never deleted: two per kind and partition.
 
-**Tests.** `IncidentLogIT`, `ForeignRecordTest`, `ForeignRecordInspectorTest`.
+**Tests.** `IncidentLogIT`, `ForeignRecordTest`, `ForeignRecordInspectorTest`. Each failed with its mechanism disabled. On a testbed, a `foreign_records` incident outlasted the kill of both workers of its site, and ended with `acknowledge`.
