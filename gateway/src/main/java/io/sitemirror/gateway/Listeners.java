@@ -51,7 +51,8 @@ public final class Listeners implements AutoCloseable {
         loops = new EventLoops(threadCount, limits);
         try {
             for (Listener listener : listeners) {
-                bindNode(listener, VirtualNodes.BOOTSTRAP_NODE_ID);
+                bindPort(listener, 0, VirtualNodes.BOOTSTRAP_NODE_ID);
+bindPort(listener, VirtualNodes.getPortIndex(VirtualNodes.BOOTSTRAP_NODE_ID), VirtualNodes.BOOTSTRAP_NODE_ID);
             }
         } catch (IOException e) {
             loops.close();
@@ -68,7 +69,7 @@ public final class Listeners implements AutoCloseable {
                 for (int nodeId = nodes.countNodes(boundSiteCount);
                         nodeId < nodes.countNodes(boundSiteCount + 1);
                         nodeId++) {
-                    bindNode(listener, nodeId);
+                    bindPort(listener, VirtualNodes.getPortIndex(nodeId), nodeId);
                 }
             }
         }
@@ -81,10 +82,10 @@ public final class Listeners implements AutoCloseable {
         loops.close();
     }
 
-    private void bindNode(Listener listener, int nodeId) throws IOException {
+    private void bindPort(Listener listener, int portIndex, int nodeId) throws IOException {
         HostPort bootstrap = listener.options().bindAddress();
         loops.listen(
-                new HostPort(bootstrap.host(), bootstrap.port() + nodeId),
+                new HostPort(bootstrap.host(), bootstrap.port() + portIndex),
                 listener.tls(),
                 client -> openSession(listener, nodeId, client));
     }

@@ -6,7 +6,7 @@ import io.sitemirror.worker.config.HostPort;
  * Gives each broker of each site a node ID and a port. Both follow from the broker ID alone, so gateways can share one
  * advertised address. Node {@link #BOOTSTRAP_NODE_ID} stands for any broker, and leads the placeholder partitions.
  *
- * @param advertisedAddress the address of the bootstrap node; node {@code n} has the port {@code n} above it
+ * @param advertisedAddress the address for {@code bootstrap.servers}, which the ports of the nodes follow
  * @param nodesPerSite the broker IDs of a site must differ modulo this number
  */
 public record VirtualNodes(HostPort advertisedAddress, int nodesPerSite) {
@@ -33,7 +33,15 @@ public record VirtualNodes(HostPort advertisedAddress, int nodesPerSite) {
         return 1 + siteCount * nodesPerSite;
     }
 
-    public int getAdvertisedPort(int nodeId) {
-        return advertisedAddress.port() + nodeId;
+    /**
+ * Returns a node's distance from the first port. That one is only for {@code bootstrap.servers}: librdkafka 2.0 forgets a
+ * bootstrap address that is also a node's once another gateway has advertised that node.
+ */
+public static int getPortIndex(int nodeId) {
+return 1 + nodeId;
+}
+
+public int getAdvertisedPort(int nodeId) {
+        return advertisedAddress.port() + getPortIndex(nodeId);
     }
 }

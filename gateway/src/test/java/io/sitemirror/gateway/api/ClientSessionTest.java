@@ -98,7 +98,7 @@ class ClientSessionTest {
         assertThat(metadata.clusterId()).isEqualTo("sitemirror");
         assertThat(metadata.brokers())
                 .extracting(node -> node.host() + ":" + node.port())
-                .containsExactly("gateway:9000", "gateway:9016");
+                .containsExactly("gateway:9001", "gateway:9017");
         assertThat(metadata.topics())
                 .singleElement()
                 .satisfies(topic -> assertThat(topic.partitions())

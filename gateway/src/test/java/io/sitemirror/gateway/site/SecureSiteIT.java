@@ -78,8 +78,8 @@ class SecureSiteIT {
     private static final String PASSWORD = JaasUtils.KAFKA_PLAIN_USER1_PASSWORD;
     private static final Route ROUTE = new Route("default", 1, "east", new SiteSlots(7, List.of("east", "north")));
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
-    /** The bootstrap node, and one node per site. */
-    private static final int LISTENER_PORT_COUNT = 3;
+    /** The first port, the bootstrap node, and one node per site. */
+    private static final int LISTENER_PORT_COUNT = 4;
 
     private static KafkaClusterTestKit cluster;
     private static Map<String, String> siteProperties;

@@ -57,7 +57,7 @@ final class GatewayFixture implements AutoCloseable {
     static final int WRITE_INTERVAL_MS = 20;
 
     private static final int NODES_PER_SITE = 3;
-    private static final int LISTENER_PORT_COUNT = 1 + 3 * NODES_PER_SITE;
+    private static final int LISTENER_PORT_COUNT = 2 + 3 * NODES_PER_SITE;
     /** Below the ephemeral range, and below the ports of testbeds. */
     private static final int FIRST_PORT = 27_000;
 
