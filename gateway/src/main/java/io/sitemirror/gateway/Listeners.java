@@ -52,7 +52,10 @@ public final class Listeners implements AutoCloseable {
         try {
             for (Listener listener : listeners) {
                 bindPort(listener, 0, VirtualNodes.BOOTSTRAP_NODE_ID);
-bindPort(listener, VirtualNodes.getPortIndex(VirtualNodes.BOOTSTRAP_NODE_ID), VirtualNodes.BOOTSTRAP_NODE_ID);
+                bindPort(
+                        listener,
+                        VirtualNodes.getPortIndex(VirtualNodes.BOOTSTRAP_NODE_ID),
+                        VirtualNodes.BOOTSTRAP_NODE_ID);
             }
         } catch (IOException e) {
             loops.close();

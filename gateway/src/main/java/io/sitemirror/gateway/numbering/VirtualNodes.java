@@ -34,14 +34,14 @@ public record VirtualNodes(HostPort advertisedAddress, int nodesPerSite) {
     }
 
     /**
- * Returns a node's distance from the first port. That one is only for {@code bootstrap.servers}: librdkafka 2.0 forgets a
- * bootstrap address that is also a node's once another gateway has advertised that node.
- */
-public static int getPortIndex(int nodeId) {
-return 1 + nodeId;
-}
+     * Returns a node's distance from the first port. That one is only for {@code bootstrap.servers}: librdkafka 2.0 forgets a
+     * bootstrap address that is also a node's once another gateway has advertised that node.
+     */
+    public static int getPortIndex(int nodeId) {
+        return 1 + nodeId;
+    }
 
-public int getAdvertisedPort(int nodeId) {
+    public int getAdvertisedPort(int nodeId) {
         return advertisedAddress.port() + getPortIndex(nodeId);
     }
 }
