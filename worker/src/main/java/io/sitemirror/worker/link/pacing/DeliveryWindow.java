@@ -38,6 +38,9 @@ public final class DeliveryWindow {
     private static final long RECOVERY_NANOS = 2_000_000_000;
     private static final long MAX_BASE_INCREASE_NANOS = 400_000_000;
 
+    /** If this much is in flight without exceeding the target, the base round trip is not a queue of minimum windows. */
+    private static final long CONFIRMATION_BYTES = 8 * MIN_WINDOW;
+
     private record Transmission(long endOffset, long timeNanos, long size, long inFlightBytes) {}
 
     private final Deque<Transmission> transmissions = new ArrayDeque<>();
@@ -47,6 +50,7 @@ public final class DeliveryWindow {
     private long window = UNLIMITED;
     private long minRoundTripNanos = Long.MAX_VALUE;
     private long baseRoundTripNanos = DEFAULT_ROUND_TRIP_NANOS;
+    private boolean baseConfirmed = true;
     private boolean aboveTarget;
     private long targetCrossedNanos;
     private long lastReducibleNanos;
@@ -169,14 +173,28 @@ public final class DeliveryWindow {
         double scale = Math.min(1.5, (double) targetNanos / Math.max(1, roundTripNanos));
         if (!aboveTarget) {
             boolean recovered = elapsedNanos > RECOVERY_NANOS && roundTripNanos < targetNanos - TARGET_DELAY_NANOS / 2;
+            baseConfirmed |= sample.inFlightBytes >= CONFIRMATION_BYTES;
             window =
                     recovered ? UNLIMITED : Math.max(window, (long) (sample.inFlightBytes * scale) + ADDITIVE_INCREASE);
         } else if (elapsedNanos > RECOVERY_NANOS && nowNanos - lastReducibleNanos > RECOVERY_NANOS) {
-            // A delay that persists at the minimum window comes from a longer route or from other traffic.
-            baseRoundTripNanos =
-                    Math.min(roundTripNanos - TARGET_DELAY_NANOS * 2 / 3, minRoundTripNanos + MAX_BASE_INCREASE_NANOS);
+            raiseBase(roundTripNanos, sample);
         } else if (elapsedNanos > CONGESTION_PERSISTENCE_NANOS && yieldsToCongestion) {
             window = Math.max(MIN_WINDOW, Math.min(window, (long) ((sample.inFlightBytes - sample.size) * scale)));
+        }
+    }
+
+    /**
+     * A delay that persists at the minimum window comes from a longer route, from other traffic, or from the minimum windows of
+     * many connections on a slow link. Each increase would lengthen the last, so a large one must be confirmed before the next.
+     */
+    private void raiseBase(long roundTripNanos, Transmission sample) {
+        long raisedNanos = roundTripNanos - TARGET_DELAY_NANOS * 2 / 3;
+        long limitNanos = Math.max(baseRoundTripNanos, minRoundTripNanos + MAX_BASE_INCREASE_NANOS);
+        if (roundTripNanos > baseRoundTripNanos + 2 * TARGET_DELAY_NANOS && baseConfirmed && sample.inFlightBytes <= 2 * MIN_WINDOW) {
+            baseRoundTripNanos = roundTripNanos;
+            baseConfirmed = false;
+        } else {
+            baseRoundTripNanos = Math.min(raisedNanos, limitNanos);
         }
     }
 }

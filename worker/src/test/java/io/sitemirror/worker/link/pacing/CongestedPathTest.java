@@ -79,13 +79,27 @@ class CongestedPathTest {
         assertThat(wire.getPeakRate()).isLessThanOrEqualTo(BUDGET);
     }
 
-    @Test
-    void regainsTheRateOnALongerRoute() {
-        roundTrip = ofMillis(300);
+    @ParameterizedTest
+    @ValueSource(ints = {300, 560, 700, 1_200})
+    void regainsTheRateOnALongerRoute(int roundTripMillis) {
+        roundTrip = ofMillis(roundTripMillis);
 
         simulation.advanceTime(ofSeconds(15));
 
         assertThat(wire.getRecentRate(ofSeconds(2))).isGreaterThan(0.97 * BUDGET);
+        assertThat(wire.getPeakRate()).isLessThanOrEqualTo(BUDGET);
+    }
+
+    /** The minimum windows alone queue for 1.2 s. */
+    @Test
+    void takesNoGrowingQueueForALongerRoute() {
+        capacity = BUDGET / 100;
+        simulation.advanceTime(Duration.ofMinutes(1));
+        maxQueueingNanos = 0;
+
+        simulation.advanceTime(Duration.ofMinutes(5));
+
+        assertThat(Duration.ofNanos(maxQueueingNanos)).isLessThan(ofSeconds(2));
     }
 
     private void serveQueue() {
