@@ -6,8 +6,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * A queue without duplicates, ordered by descending priority. Every {@value #AGING_PERIOD}th removal takes the oldest
- * element of the lower priorities instead, so no priority starves.
+ * A queue without duplicates, ordered by descending priority. The oldest element of the lower priorities gets up to one in {@value
+ * #AGING_PERIOD} turns and bytes, so no priority starves.
  *
  * <p>Within a priority, elements take turns, but the largest backlog gets up to half of the bytes ahead of its turn. With equal
  * turns, a recovery would end with a few hot partitions that cannot fill the link; see {@code journal/backlog-order.md}.
@@ -21,7 +21,7 @@ final class FairQueue<T> {
         private Entry<T> previous = this;
         private Entry<T> next = this;
         private boolean queued;
-        private int priority;
+        private long priority;
         private long backlog;
         private long sequence;
 
@@ -31,14 +31,18 @@ final class FairQueue<T> {
     }
 
     /** By priority, the newest entry of a circular list in arrival order. */
-    private final TreeMap<Integer, Entry<T>> newestEntries = new TreeMap<>();
+    private final TreeMap<Long, Entry<T>> newestEntries = new TreeMap<>();
 
-    private final TreeSet<Entry<T>> backlogs = new TreeSet<>(Comparator.<Entry<T>>comparingInt(entry -> entry.priority)
+    private final TreeSet<Entry<T>> backlogs = new TreeSet<>(Comparator.<Entry<T>>comparingLong(entry -> entry.priority)
             .thenComparingLong(entry -> entry.backlog)
             .thenComparingLong(entry -> -entry.sequence));
     private long addCount;
     private int takeCount;
     private boolean outOfTurn;
+    private boolean aged;
+
+    /** Bytes that regular turns must serve before the next turn of a lower priority. */
+    private long agingDebtBytes;
 
     /** Bytes served out of turn that regular turns have not matched yet. */
     private long debtBytes;
@@ -47,8 +51,13 @@ final class FairQueue<T> {
         return newestEntries.isEmpty();
     }
 
+    /** Returns the highest priority in a queue that is not empty. */
+    long getTopPriority() {
+        return newestEntries.lastKey();
+    }
+
     /** Appends {@code entry} unless it is already queued. {@code backlog} is 0 if there is none or it is unknown. */
-    void add(Entry<T> entry, int priority, long backlog) {
+    void add(Entry<T> entry, long priority, long backlog) {
         if (entry.queued) {
             return;
         }
@@ -98,11 +107,13 @@ final class FairQueue<T> {
     /** Accounts for the bytes that the element of the last {@link #takeNext} was served. */
     void chargeTurn(long byteCount) {
         debtBytes = Math.max(0, debtBytes + (outOfTurn ? byteCount : -byteCount));
+        agingDebtBytes = Math.max(0, agingDebtBytes + (aged ? (AGING_PERIOD - 1) * byteCount : -byteCount));
     }
 
     private Entry<T> selectNext() {
         Entry<T> newest = newestEntries.lastEntry().getValue();
-        if (takeCount == 0 && newestEntries.size() > 1) {
+        aged = takeCount == 0 && agingDebtBytes == 0 && newestEntries.size() > 1;
+        if (aged) {
             outOfTurn = false;
             return Collections.min(
                             newestEntries.headMap(newest.priority).values(),

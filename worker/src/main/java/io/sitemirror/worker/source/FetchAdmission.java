@@ -11,11 +11,14 @@ import java.util.Set;
  * Decides which streams of one connection may fetch, so that the fetched but unsent bytes stay bounded.
  *
  * <p>New and lagging streams wait for one fetch at a time, by priority, while the buffered and reserved bytes are below
- * the target. A stream at the end of its log keeps fetching without admission. If a burst on such streams reaches the
- * limit, all of them have to wait again. The {@link BacklogThrottle} delays only new and lagging streams.
+ * the target and the {@link BacklogThrottle} allows it. A stream at the end of its log keeps fetching without admission, however
+ * much the backlogs have buffered. Only if a burst on such streams fills the buffer do all of them have to wait.
  */
 final class FetchAdmission {
     static final long MAX_BUFFERED_BYTES = 16 << 20;
+
+    /** What the streams at the end of their logs may buffer although the backlogs have reached the limit. */
+    private static final long MAX_LIVE_BYTES = 4 << 20;
 
     private static final long MIN_TARGET_BYTES = 4 << 20;
     private static final long MAX_TARGET_BYTES = 10 << 20;
@@ -38,6 +41,10 @@ final class FetchAdmission {
     private Set<OutboundStream> newReservations = new LinkedHashSet<>();
     private Set<OutboundStream> oldReservations = new LinkedHashSet<>();
     private long bufferedBytes;
+
+    /** The part of {@link #bufferedBytes} that was fetched without admission. */
+    private long liveBytes;
+
     private long averageFetchBytes = 256 << 10;
     private long recentlySentBytes;
     private boolean admissionScheduled;
@@ -59,8 +66,9 @@ final class FetchAdmission {
 
     /** Queues a paused stream; it is resumed when admitted. */
     void requestFetch(OutboundStream stream) {
-        waitingStreams.add(stream.admissionEntry, stream.getPriority(), stream.getBacklogBytes());
-        if (!stream.isLagging()) {
+        if (stream.isLagging()) {
+            waitingStreams.add(stream.admissionEntry, stream.getPriority(), stream.getBacklogBytes());
+        } else {
             waitingLiveStreams.add(stream);
         }
         scheduleAdmission();
@@ -80,6 +88,9 @@ final class FetchAdmission {
     void onFetched(OutboundStream stream, long size) {
         if (backlogFetches.remove(stream)) {
             throttle.recordBacklogFetch(size);
+        } else {
+            stream.liveBytes += size;
+            liveBytes += size;
         }
         if (endReservation(stream)) {
             averageFetchBytes += (size - averageFetchBytes) / SMOOTHING_SAMPLE_COUNT;
@@ -87,11 +98,14 @@ final class FetchAdmission {
         }
         bufferedBytes += size;
         if (bufferedBytes >= MAX_BUFFERED_BYTES) {
-            List.copyOf(fetchingStreams).forEach(OutboundStream::pauseFetching);
+            List.copyOf(liveBytes < MAX_LIVE_BYTES ? backlogFetches : fetchingStreams).forEach(OutboundStream::pauseAfterOverflow);
         }
     }
 
-    void releaseBuffer(long size) {
+    void releaseBuffer(OutboundStream stream, long size) {
+        long liveSize = Math.min(size, stream.liveBytes);
+        stream.liveBytes -= liveSize;
+        liveBytes -= liveSize;
         bufferedBytes -= size;
         recentlySentBytes = Math.min(recentlySentBytes + size, MAX_TARGET_BYTES);
         scheduleAdmission();
@@ -101,10 +115,18 @@ final class FetchAdmission {
         return newReservations.remove(stream) || oldReservations.remove(stream);
     }
 
-    private boolean canAdmit() {
+    private boolean canResumeLiveStreams() {
+        return !waitingLiveStreams.isEmpty() && (liveBytes < MAX_LIVE_BYTES / 2 || bufferedBytes < getTargetBytes());
+    }
+
+    private boolean canAdmitBacklog() {
         return !waitingStreams.isEmpty()
-                && bufferedBytes + getReservedBytes() < Math.max(recentlySentBytes, MIN_TARGET_BYTES)
-                && (!waitingLiveStreams.isEmpty() || throttle.allowsFetch(getReservedBytes()));
+                && bufferedBytes + getReservedBytes() < getTargetBytes()
+                && throttle.allowsFetch(getReservedBytes());
+    }
+
+    private long getTargetBytes() {
+        return Math.max(recentlySentBytes, MIN_TARGET_BYTES);
     }
 
     private long getReservedBytes() {
@@ -112,18 +134,9 @@ final class FetchAdmission {
                 * Math.max(averageFetchBytes, MIN_RESERVATION_BYTES);
     }
 
-    private OutboundStream takeNextStream() {
-        if (throttle.allowsFetch(getReservedBytes())) {
-            return waitingStreams.takeNext();
-        }
-        OutboundStream stream = waitingLiveStreams.iterator().next();
-        waitingStreams.remove(stream.admissionEntry);
-        return stream;
-    }
-
     /** Admits in a later task, so that priorities apply among all streams that the current one queues. */
     private void scheduleAdmission() {
-        if (!admissionScheduled && canAdmit()) {
+        if (!admissionScheduled && (canResumeLiveStreams() || canAdmitBacklog())) {
             admissionScheduled = true;
             scheduler.execute(this::admitStreams);
         }
@@ -131,12 +144,15 @@ final class FetchAdmission {
 
     private void admitStreams() {
         admissionScheduled = false;
-        while (canAdmit()) {
-            OutboundStream stream = takeNextStream();
-            waitingLiveStreams.remove(stream);
-            if (stream.isLagging()) {
-                backlogFetches.add(stream);
-            }
+        if (canResumeLiveStreams()) {
+            List<OutboundStream> streams = List.copyOf(waitingLiveStreams);
+            waitingLiveStreams.clear();
+            fetchingStreams.addAll(streams);
+            streams.forEach(OutboundStream::resumeFetching);
+        }
+        while (canAdmitBacklog()) {
+            OutboundStream stream = waitingStreams.takeNext();
+            backlogFetches.add(stream);
             long backlogBytes = stream.getBacklogBytes();
             waitingStreams.chargeTurn(
                     backlogBytes == 0 ? averageFetchBytes : Math.min(backlogBytes, LogChunk.FULL_SIZE));

@@ -100,7 +100,8 @@ final class FrameSender {
     }
 
     void addReadyStream(OutboundStream stream) {
-        readyStreams.add(stream.senderEntry, stream.getPriority(), stream.getBacklogBytes());
+        // Within a topic priority, current streams have the odd value, and so precede the backlogs.
+        readyStreams.add(stream.senderEntry, 2L * stream.getPriority() + (stream.isCurrent() ? 1 : 0), stream.getBacklogBytes());
         scheduleSend();
     }
 
@@ -211,7 +212,8 @@ final class FrameSender {
     }
 
     private OutboundStream takeNextStream() {
-        if (streamsWithOpenBatch.size() < MAX_OPEN_BATCH_COUNT) {
+        // Backlogs leave one decompressor to the current streams.
+        if (streamsWithOpenBatch.size() < MAX_OPEN_BATCH_COUNT - 1 + (readyStreams.getTopPriority() & 1)) {
             return readyStreams.takeNext();
         }
         OutboundStream stream = streamsWithOpenBatch.iterator().next();

@@ -46,6 +46,13 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
     private static final long MIN_STREAM_WINDOW_BYTES = 2L * FeedProtocol.STREAM_CREDIT_STEP;
 
     private static final long MAX_BUFFERED_BYTES = 2 << 20;
+
+    /** A stream that lacks at most this much counts as current, and does not wait behind the backlogs. */
+    private static final long MAX_CURRENT_BYTES = 64 << 10;
+
+    /** The stored size does not bound the records of compressed batches. */
+    private static final long MAX_CURRENT_OFFSET_COUNT = 64;
+
     private static final Duration INVALID_BATCH_BACKOFF = Duration.ofSeconds(10);
 
     private static final long STALL_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
@@ -66,6 +73,10 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
 
     final FairQueue.Entry<OutboundStream> admissionEntry = new FairQueue.Entry<>(this);
     final FairQueue.Entry<OutboundStream> senderEntry = new FairQueue.Entry<>(this);
+
+    /** The buffered bytes that {@link FetchAdmission} counts as fetched without admission. */
+    long liveBytes;
+
     private final SourceContext context;
     private final long id;
     private final TopicIdPartition partition;
@@ -94,8 +105,12 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
     private long releasedBacklogCredit;
     private LiveStreamDeferral.Level level;
     private int priority;
-    /** No fetch of the cursor has reached the end of the log, or the last one has not. */
+
+    /** Neither the last fetch nor a later lookup has shown the cursor to be at the end of the log, or nearly so. */
     private boolean lagging;
+
+    /** The buffer reaches the end of the log, and holds neither the end of a backlog nor the rest of a large block. */
+    private boolean current;
 
     OutboundStream(
             SourceContext context,
@@ -161,6 +176,10 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
         return lagging;
     }
 
+    boolean isCurrent() {
+        return current;
+    }
+
     /** Returns the estimated unsent bytes if the last fetch did not reach the end of the log, otherwise 0. */
     long getBacklogBytes() {
         return lagging ? backlog.getBytes() : 0;
@@ -168,7 +187,7 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
 
     void measureWrites() {
         if (lagging && cursor != null && !isCopy()) {
-            writeMeter.lookUpEndOffset();
+            writeMeter.lookUpEndOffset(this::onEndOffset);
         }
     }
 
@@ -260,9 +279,10 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
         int credit = buffer.writeNext(writer);
         unreleasedCredit += credit;
         deliveredOffset.addBlock(buffer.getSentOffset(), sender.getSentCredit() + credit, sender.getReleasedCredit());
-        admission.releaseBuffer(previousSize - buffer.getSize());
+        admission.releaseBuffer(this, previousSize - buffer.getSize());
         backlog.onWritten(previousSize - buffer.getSize());
         if (!buffer.isEmpty()) {
+            current &= credit <= MAX_CURRENT_BYTES;
             sender.addReadyStream(this);
         }
         requestFetchIfAllowed();
@@ -291,6 +311,13 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
         }
     }
 
+    /** Pauses a stream whose connection has buffered too much. Its end offset shows whether it has a backlog too. */
+    void pauseAfterOverflow() {
+        lagging = true;
+        pauseFetching();
+        measureWrites();
+    }
+
     void endDeferral() {
         if (state == State.DEFERRED) {
             pauseFetching();
@@ -300,7 +327,7 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
     void close() {
         stopReading();
         sender.removeStream(this);
-        admission.releaseBuffer(buffer.getSize());
+        admission.releaseBuffer(this, buffer.getSize());
         buffer.clear();
     }
 
@@ -324,6 +351,9 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
                 (double) size / Math.max(1, offsetCount));
         boolean wasLagging = lagging;
         lagging = chunk.nextPosition().offset() < chunk.lastStableOffset();
+        current = !lagging
+                && (current || buffer.getSize() == size)
+                && (!wasLagging || (size <= MAX_CURRENT_BYTES && offsetCount <= MAX_CURRENT_OFFSET_COUNT));
         writeMeter.recordChunk(size, offsetCount, chunk.lastStableOffset(), wasLagging || lagging);
         if (size > 0) {
             sender.addReadyStream(this);
@@ -387,6 +417,15 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
         return FeedPosition.newBuilder().setLeaderEpoch(position.leaderEpoch()).setOffset(position.offset());
     }
 
+    private void onEndOffset() {
+        if (state == State.WAITING_FOR_ADMISSION
+                && writeMeter.estimateRemainingBytes(buffer.getEndPosition().offset()) <= MAX_CURRENT_BYTES) {
+            lagging = false;
+            backlog.onFetched(buffer.getSize(), 0, 0);
+            pauseFetching();
+        }
+    }
+
     private boolean hasCredit() {
         return buffer.getSize() < MAX_BUFFERED_BYTES
                 && unreleasedCredit + buffer.getSize()
@@ -440,6 +479,7 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
                 ? reader.openCursor(partition, start, IsolationLevel.READ_COMMITTED, this)
                 : new ValidatingCursor(reader, partition, start, unvalidatedRecord, this);
         pauseFetching();
+        measureWrites();
     }
 
     private void onInvalidBatch(RuntimeException failure) {

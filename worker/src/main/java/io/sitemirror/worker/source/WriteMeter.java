@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * A lagging stream can wait minutes for a fetch, so its end offset is also looked up.
  */
 final class WriteMeter {
+    private static final double DEFAULT_BYTES_PER_OFFSET = 16 << 10;
+
     private final LogReader reader;
     private final TopicIdPartition partition;
     private final BacklogThrottle throttle;
@@ -39,7 +41,13 @@ final class WriteMeter {
         updateEndOffset(lastStableOffset, lagging);
     }
 
-    void lookUpEndOffset() {
+    /** Returns the estimated size of the offsets from {@code offset} to the latest known end. */
+    double estimateRemainingBytes(long offset) {
+        return (endOffset - offset) * (getBytesPerOffset() > 0 ? getBytesPerOffset() : DEFAULT_BYTES_PER_OFFSET);
+    }
+
+    /** Looks up the end offset unless a lookup is pending, and then runs {@code onResult}. A chunk cancels that. */
+    void lookUpEndOffset(Runnable onResult) {
         if (pendingLookup == null) {
             pendingLookup = reader.listOffsetByTopicId(
                     partition,
@@ -48,6 +56,7 @@ final class WriteMeter {
                     offset -> {
                         pendingLookup = null;
                         updateEndOffset(offset, true);
+                        onResult.run();
                     },
                     error -> {});
         }
@@ -59,6 +68,11 @@ final class WriteMeter {
         endOffset = -1;
     }
 
+    /** Returns 0 before the connection's first record. */
+    private double getBytesPerOffset() {
+        return Double.isNaN(bytesPerOffset) ? throttle.getMeanBytesPerOffset() : bytesPerOffset;
+    }
+
     private void cancelLookup() {
         if (pendingLookup != null) {
             pendingLookup.cancel();
@@ -68,8 +82,7 @@ final class WriteMeter {
 
     private void updateEndOffset(long newEndOffset, boolean lagging) {
         if (endOffset >= 0 && newEndOffset > endOffset) {
-            double offsetBytes = Double.isNaN(bytesPerOffset) ? throttle.getMeanBytesPerOffset() : bytesPerOffset;
-            throttle.recordWrite((newEndOffset - endOffset) * offsetBytes, lagging);
+            throttle.recordWrite((newEndOffset - endOffset) * getBytesPerOffset(), lagging);
         }
         endOffset = newEndOffset;
     }

@@ -2,6 +2,8 @@ package io.sitemirror.worker.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import io.sitemirror.worker.feed.FeedProtocol;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.kafka.fetch.LogChunk;
@@ -126,8 +128,8 @@ class FlowControlTest {
             }
         }
 
-        // Without a minimum share of the window, it would have about 1,700 records.
-        assertThat(subscribers.get(0).timestamps).hasSizeGreaterThan(2100);
+        // Without a minimum share of the window, it would have about 1,700 records. Other seeds give 2,000 to 2,500.
+        assertThat(subscribers.get(0).timestamps).hasSizeGreaterThan(1900);
     }
 
     @Test
@@ -145,6 +147,53 @@ class FlowControlTest {
 
         assertThat(countRecords(subscribers.subList(1, 101))).isEqualTo(100);
         assertThat(subscribers.get(0).timestamps).hasSizeLessThan(1500);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void idlePartitionDoesNotWaitBehindTheBacklogOfAnotherTopic(boolean subscribedBeforeBacklog) {
+        lane.network.setRate("north", "harbor", 7_500_000);
+        lane.createExportedTopic("orders", 90);
+        lane.createExportedTopic("alerts", 1);
+        IntStream.range(0, 90).forEach(index -> appendRandomRecords(index, subscribedBeforeBacklog ? 1 : 60));
+        List<Subscriber> backlogs = IntStream.range(0, 90).mapToObj(index -> lane.subscribe("orders", index)).toList();
+        Subscriber idle = lane.subscribe("alerts", 0);
+        if (subscribedBeforeBacklog) {
+            lane.advanceMillis(2000);
+            IntStream.range(0, 90).forEach(index -> appendRandomRecords(index, 60));
+            lane.advanceMillis(1500);
+        }
+        lane.advanceMillis(500);
+
+        for (int recordCount = 1; recordCount <= 10; recordCount++) {
+            lane.appendRecords("alerts", 0, 1, new byte[100]);
+            lane.advanceMillis(700);
+            assertThat(idle.timestamps).hasSize(recordCount);
+        }
+        assertThat(countRecords(backlogs)).isBetween(2000L, 4000L);
+    }
+
+    @Test
+    void idlePartitionDoesNotWaitBehindHighlyCompressedBatches() {
+        lane.network.setRate("north", "harbor", 7_500_000);
+        Subscriber idle = subscribeAll("alerts", 1).get(0);
+        lane.advanceMillis(1000);
+        lane.createExportedTopic("orders", 12);
+        List<LogRecord> batch = IntStream.range(0, 500)
+                .mapToObj(index -> DataLaneFixture.createRecord(0, createRandomValue()).get(0))
+                .toList();
+        for (int index = 0; index < 12; index++) {
+            lane.getLog("orders", index).appendRecords(batch);
+            lane.getLog("orders", index).appendRecords(batch);
+            lane.subscribe("orders", index);
+        }
+
+        for (int recordCount = 1; recordCount <= 5; recordCount++) {
+            lane.appendRecords("alerts", 0, 1, new byte[100]);
+            lane.advanceMillis(700);
+            assertThat(idle.timestamps).hasSize(recordCount);
+        }
+        assertThat(maxOpenBatchCount).isGreaterThanOrEqualTo(FrameSender.MAX_OPEN_BATCH_COUNT - 1);
     }
 
     @Test
@@ -219,7 +268,7 @@ class FlowControlTest {
         lane.advanceMillis(5000);
 
         assertThat(countRecords(subscribers)).isEqualTo(6000);
-        assertThat(maxOpenBatchCount).isEqualTo(FrameSender.MAX_OPEN_BATCH_COUNT);
+        assertThat(maxOpenBatchCount).isBetween(FrameSender.MAX_OPEN_BATCH_COUNT - 1, FrameSender.MAX_OPEN_BATCH_COUNT);
     }
 
     /** Gives a batch of several records a small stored size, and counts its open iterators. */
@@ -255,10 +304,14 @@ class FlowControlTest {
 
     private void appendRandomRecords(int partition, int recordCount) {
         for (int index = 0; index < recordCount; index++) {
-            byte[] value = new byte[RECORD_SIZE];
-            random.nextBytes(value);
-            lane.appendRecords("orders", partition, 1, value);
+            lane.appendRecords("orders", partition, 1, createRandomValue());
         }
+    }
+
+    private byte[] createRandomValue() {
+        byte[] value = new byte[RECORD_SIZE];
+        random.nextBytes(value);
+        return value;
     }
 
     private static long countRecords(List<Subscriber> subscribers) {
