@@ -15,6 +15,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class AppendScheduler {
     private static final long MIN_ROUND_INTERVAL_NANOS = 2_000_000;
+    /** Fewer and larger requests for the live records leave the brokers' CPU time to a backlog. */
+    private static final long BACKLOG_ROUND_INTERVAL_NANOS = 20_000_000;
+
+    /** A partition that has this much to append is receiving a backlog, which lengthens the rounds until the timeout. */
+    private static final long MIN_BACKLOG_SIZE = 512 * 1024;
+
+    private static final long BACKLOG_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
     /** Limits a worker to 2,000 requests per second for small batches. */
     private static final long INTERVAL_PER_REQUEST_NANOS = 500_000;
     /** Large batches do not wait for the round once they add up to this size, because a larger request saves nothing more. */
@@ -29,6 +36,7 @@ final class AppendScheduler {
     private boolean roundScheduled;
     private long nextRoundNanos;
     private long bulkSize;
+    private long backlogEndNanos = Long.MIN_VALUE;
     private BooleanSupplier deferralCondition = () -> false;
     private @Nullable Long deferralEndNanos;
 
@@ -51,6 +59,9 @@ final class AppendScheduler {
 
     /** Runs {@code append}, which has about {@code size} bytes to send to {@code brokerId}, by the next round. */
     void scheduleAppend(Runnable append, int brokerId, long size) {
+        if (size >= MIN_BACKLOG_SIZE) {
+            backlogEndNanos = scheduler.getNanoTime() + BACKLOG_TIMEOUT_NANOS;
+        }
         if (!roundScheduled) {
             roundScheduled = true;
             scheduler.schedule(Duration.ofNanos(Math.max(0, nextRoundNanos - scheduler.getNanoTime())), this::runRound);
@@ -68,8 +79,9 @@ final class AppendScheduler {
     }
 
     private void runRound() {
-        nextRoundNanos = scheduler.getNanoTime()
-                + Math.max(MIN_ROUND_INTERVAL_NANOS, brokerIds.size() * INTERVAL_PER_REQUEST_NANOS);
+        long nowNanos = scheduler.getNanoTime();
+        long minIntervalNanos = nowNanos < backlogEndNanos ? BACKLOG_ROUND_INTERVAL_NANOS : MIN_ROUND_INTERVAL_NANOS;
+        nextRoundNanos = nowNanos + Math.max(minIntervalNanos, brokerIds.size() * INTERVAL_PER_REQUEST_NANOS);
         brokerIds.clear();
         roundScheduled = false;
         runAppends(appends);

@@ -62,8 +62,6 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
         NOT_EXPORTED,
         /** The start offset is being looked up, or a retry is scheduled. */
         OPENING,
-        /** Paused by the {@link LiveStreamDeferral}. */
-        DEFERRED,
         WAITING_FOR_CREDIT,
         WAITING_FOR_ADMISSION,
         FETCHING,
@@ -81,7 +79,6 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
     private final long id;
     private final TopicIdPartition partition;
     private final FetchAdmission admission;
-    private final LiveStreamDeferral deferral;
     private final FrameSender sender;
     private final StreamBuffer buffer;
     private final StreamHealth health;
@@ -103,7 +100,6 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
     private Cancellable pendingOpen = () -> {};
     private long unreleasedCredit;
     private long releasedBacklogCredit;
-    private LiveStreamDeferral.Level level;
     private int priority;
 
     /** Neither the last fetch nor a later lookup has shown the cursor to be at the end of the log, or nearly so. */
@@ -117,14 +113,11 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
             String targetSite,
             FeedRequest.Subscribe subscribe,
             FetchAdmission admission,
-            LiveStreamDeferral deferral,
             FrameSender sender)
             throws ProtocolException {
         this.context = context;
         this.admission = admission;
-        this.deferral = deferral;
         this.sender = sender;
-        level = deferral.getLevel(priority);
         backlog = sender.createStreamBacklog();
         id = subscribe.getStreamId();
         partition = new TopicIdPartition(
@@ -192,11 +185,7 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
     }
 
     void setPriority(int newPriority) {
-        if (newPriority != priority) {
-            level.setLagging(this, false);
-            level = deferral.getLevel(newPriority);
-            priority = newPriority;
-        }
+        priority = newPriority;
     }
 
     /** Returns the latest time at which everything readable had been written to the connection. */
@@ -297,7 +286,6 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
         if (cursor != null) {
             state = State.FETCHING;
             activityNanos = context.scheduler().getNanoTime();
-            level.setLagging(this, false);
             cursor.resume();
         }
     }
@@ -316,12 +304,6 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
         lagging = true;
         pauseFetching();
         measureWrites();
-    }
-
-    void endDeferral() {
-        if (state == State.DEFERRED) {
-            pauseFetching();
-        }
     }
 
     void close() {
@@ -361,11 +343,6 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
         admission.onFetched(this, size);
         if (lagging || !hasCredit()) {
             pauseFetching();
-        } else if (level.isDeferring() && cursor != null) {
-            state = State.DEFERRED;
-            cursor.pause();
-            admission.removeStream(this);
-            level.deferStream(this);
         }
     }
 
@@ -436,7 +413,6 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
         if (state == State.WAITING_FOR_CREDIT && hasCredit()) {
             state = State.WAITING_FOR_ADMISSION;
             admission.requestFetch(this);
-            level.setLagging(this, lagging);
         }
     }
 
@@ -507,7 +483,6 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
             cursor = null;
         }
         admission.removeStream(this);
-        level.setLagging(this, false);
         backlog.clear();
         health.clearError();
         health.clearTransaction();

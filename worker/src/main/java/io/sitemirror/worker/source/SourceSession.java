@@ -30,7 +30,6 @@ final class SourceSession {
     private final SourceContext context;
     private final String targetSite;
     private final FetchAdmission admission;
-    private final LiveStreamDeferral deferral;
     private final FrameSender sender;
     private final Cancellable heartbeatTimer;
     private final Cancellable floorTimer;
@@ -44,7 +43,6 @@ final class SourceSession {
         this.context = context;
         targetSite = connection.getPeerSite();
         admission = new FetchAdmission(context.scheduler());
-        deferral = new LiveStreamDeferral(context.scheduler());
         sender = new FrameSender(context, connection, this::createHeartbeat);
         heartbeatTimer = context.scheduler().scheduleRepeatedly(HEARTBEAT_INTERVAL, () -> {
             updateThrottle();
@@ -75,7 +73,7 @@ final class SourceSession {
         for (FeedRequest.Subscribe subscribe : request.getSubscriptionsList()) {
             validateSubscription(subscribe);
             lastStreamId = subscribe.getStreamId();
-            OutboundStream stream = new OutboundStream(context, targetSite, subscribe, admission, deferral, sender);
+            OutboundStream stream = new OutboundStream(context, targetSite, subscribe, admission, sender);
             streams.put(lastStreamId, stream);
             refreshStream(stream, priorities);
         }

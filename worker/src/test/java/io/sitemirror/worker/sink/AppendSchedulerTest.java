@@ -2,6 +2,7 @@ package io.sitemirror.worker.sink;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import io.sitemirror.worker.testing.ManualScheduler;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -14,6 +15,23 @@ import org.junit.jupiter.params.provider.CsvSource;
 class AppendSchedulerTest {
     private final ManualScheduler clock = new ManualScheduler();
     private final AppendScheduler scheduler = new AppendScheduler(clock);
+
+    @Test
+    void lengthensTheRoundsOnlyWhileABacklogArrives() {
+        assertThat(countRoundsInOneSecond()).isBetween(450, 510);
+        scheduler.scheduleAppend(() -> {}, 0, 1 << 20);
+        assertThat(countRoundsInOneSecond()).isBetween(45, 55);
+        assertThat(countRoundsInOneSecond()).isBetween(450, 510);
+    }
+
+    private int countRoundsInOneSecond() {
+        Set<Long> roundTimesNanos = new HashSet<>();
+        for (int index = 0; index < 1_000; index++) {
+            scheduler.scheduleAppend(() -> roundTimesNanos.add(clock.getNanoTime()), 0, 1_000);
+            clock.advanceTime(Duration.ofMillis(1));
+        }
+        return roundTimesNanos.size();
+    }
 
     @ParameterizedTest
     @CsvSource({"1, 2", "40, 20"})

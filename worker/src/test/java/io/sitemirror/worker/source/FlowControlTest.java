@@ -197,7 +197,7 @@ class FlowControlTest {
     }
 
     @Test
-    void defersOnlyLivePartitionsOfTheSamePriorityDuringAWideBacklog() {
+    void keepsLivePartitionsOfEveryPriorityCurrentDuringAWideBacklog() {
         lane.network.setRate("north", "harbor", 2_000_000);
         lane.createExportedTopic("archive", 400);
         Subscriber orders = subscribeAll("orders", 1).get(0);
@@ -213,11 +213,7 @@ class FlowControlTest {
 
         appendLiveRecords(4);
         assertThat(billing.timestamps).hasSize(4);
-        assertThat(orders.timestamps).hasSize(1);
-
-        lane.advanceMillis(30_000);
-        appendLiveRecords(4);
-        assertThat(orders.timestamps).hasSize(8);
+        assertThat(orders.timestamps).hasSize(4);
     }
 
     @Test

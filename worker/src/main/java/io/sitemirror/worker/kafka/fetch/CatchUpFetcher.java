@@ -92,13 +92,14 @@ final class CatchUpFetcher extends Fetcher {
             return;
         }
         Map<PartitionKey, PartitionData> results = new HashMap<>();
-        boolean hasRecords = false;
+        long recordsSize = 0;
         for (var topic : response.responses()) {
             for (PartitionData data : topic.partitions()) {
                 results.put(new PartitionKey(topic.topicId(), data.partitionIndex()), data);
-                hasRecords |= FetchResponse.recordsSize(data) > 0;
+                recordsSize += FetchResponse.recordsSize(data);
             }
         }
+        context.recordCatchUpFetch(recordsSize);
         List<BrokerCursor> unserved = new ArrayList<>();
         for (BrokerCursor cursor : inFlight.values()) {
             PartitionData data = results.get(cursor.getKey());
@@ -109,7 +110,7 @@ final class CatchUpFetcher extends Fetcher {
         int servedCount = unserved.isEmpty() ? partitionLimit : inFlight.size() - unserved.size();
         partitionLimit = Math.max(MIN_PARTITION_LIMIT, Math.min(2 * servedCount, MAX_PARTITION_LIMIT));
         inFlight.clear();
-        if (hasRecords || response.throttleTimeMs() > 0) {
+        if (recordsSize > 0 || response.throttleTimeMs() > 0) {
             prependCursors(unserved);
         } else {
             unserved.forEach(cursor -> cursor.retryFetch(null));

@@ -100,6 +100,13 @@ final class FetchContext {
         return Math.max(MIN_RESPONSE_LIMIT_BYTES, Math.min(shareBytes, MAX_RESPONSE_BYTES));
     }
 
+    /** Accounts for the records of a {@link CatchUpFetcher}'s response. A large one is part of a backlog. */
+    void recordCatchUpFetch(long size) {
+        if (size > Math.min(LogChunk.FULL_SIZE, getResponseLimitBytes()) / 2) {
+            tailSchedule.recordBacklogFetch(eventLoop.getNanoTime());
+        }
+    }
+
     CatchUpFetcher selectCatchUpFetcher(int brokerId, IsolationLevel isolation) {
         return getFetchers(brokerId, isolation)
                 .selectCatchUp(

@@ -29,6 +29,14 @@ class TailScheduleTest {
         assertThat(countRequestsPerSecond(5000)).isEqualTo(10);
     }
 
+    @Test
+    void slowsLargeSessionsFurtherOnlyDuringABacklog() {
+        schedule.recordBacklogFetch(0);
+        assertThat(schedule.getPeriodNanos(25, 0)).isEqualTo(SECOND_NANOS / 100);
+        assertThat(schedule.getPeriodNanos(1000, 0)).isEqualTo(8 * SECOND_NANOS / 100);
+        assertThat(schedule.getPeriodNanos(1000, SECOND_NANOS)).isEqualTo(2 * SECOND_NANOS / 100);
+    }
+
     private int countRequestsPerSecond(int partitionCount) {
         int requestCount = -1;
         for (long nanos = 0; nanos <= SECOND_NANOS; nanos = schedule.getNextFetchNanos(partitionCount, nanos + 1000)) {
