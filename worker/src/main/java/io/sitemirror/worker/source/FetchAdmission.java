@@ -98,7 +98,8 @@ final class FetchAdmission {
         }
         bufferedBytes += size;
         if (bufferedBytes >= MAX_BUFFERED_BYTES) {
-            List.copyOf(liveBytes < MAX_LIVE_BYTES ? backlogFetches : fetchingStreams).forEach(OutboundStream::pauseAfterOverflow);
+            List.copyOf(liveBytes < MAX_LIVE_BYTES ? backlogFetches : fetchingStreams)
+                    .forEach(OutboundStream::pauseAfterOverflow);
         }
     }
 

@@ -101,7 +101,8 @@ final class FrameSender {
 
     void addReadyStream(OutboundStream stream) {
         // Within a topic priority, current streams have the odd value, and so precede the backlogs.
-        readyStreams.add(stream.senderEntry, 2L * stream.getPriority() + (stream.isCurrent() ? 1 : 0), stream.getBacklogBytes());
+        readyStreams.add(
+                stream.senderEntry, 2L * stream.getPriority() + (stream.isCurrent() ? 1 : 0), stream.getBacklogBytes());
         scheduleSend();
     }
 

@@ -2,8 +2,6 @@ package io.sitemirror.worker.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import io.sitemirror.worker.feed.FeedProtocol;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.kafka.fetch.LogChunk;
@@ -20,6 +18,8 @@ import java.util.stream.IntStream;
 import org.apache.kafka.common.InvalidRecordException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FlowControlTest {
     private static final int RECORD_SIZE = 20_000;
@@ -156,7 +156,9 @@ class FlowControlTest {
         lane.createExportedTopic("orders", 90);
         lane.createExportedTopic("alerts", 1);
         IntStream.range(0, 90).forEach(index -> appendRandomRecords(index, subscribedBeforeBacklog ? 1 : 60));
-        List<Subscriber> backlogs = IntStream.range(0, 90).mapToObj(index -> lane.subscribe("orders", index)).toList();
+        List<Subscriber> backlogs = IntStream.range(0, 90)
+                .mapToObj(index -> lane.subscribe("orders", index))
+                .toList();
         Subscriber idle = lane.subscribe("alerts", 0);
         if (subscribedBeforeBacklog) {
             lane.advanceMillis(2000);
@@ -180,7 +182,8 @@ class FlowControlTest {
         lane.advanceMillis(1000);
         lane.createExportedTopic("orders", 12);
         List<LogRecord> batch = IntStream.range(0, 500)
-                .mapToObj(index -> DataLaneFixture.createRecord(0, createRandomValue()).get(0))
+                .mapToObj(index ->
+                        DataLaneFixture.createRecord(0, createRandomValue()).get(0))
                 .toList();
         for (int index = 0; index < 12; index++) {
             lane.getLog("orders", index).appendRecords(batch);

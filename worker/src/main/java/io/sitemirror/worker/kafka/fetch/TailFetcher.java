@@ -50,11 +50,15 @@ final class TailFetcher extends Fetcher {
     void addCursor(BrokerCursor cursor) {
         if (joiningCursors.isEmpty()) {
             long previousRequestCount = requestCount;
-            context.getScheduler().schedule(JOIN_TIMEOUT.plusNanos(schedule.getPeriodNanos(partitions.size(), context.getScheduler().getNanoTime())), () -> {
-                if (requestCount == previousRequestCount) {
-                    takeJoiningCursors().forEach(BrokerCursor::requestFetch);
-                }
-            });
+            context.getScheduler()
+                    .schedule(
+                            JOIN_TIMEOUT.plusNanos(schedule.getPeriodNanos(
+                                    partitions.size(), context.getScheduler().getNanoTime())),
+                            () -> {
+                                if (requestCount == previousRequestCount) {
+                                    takeJoiningCursors().forEach(BrokerCursor::requestFetch);
+                                }
+                            });
         }
         joiningCursors.add(cursor);
         scheduleFetch();

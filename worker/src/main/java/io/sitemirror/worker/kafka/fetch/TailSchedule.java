@@ -34,7 +34,8 @@ final class TailSchedule {
     }
 
     long getPeriodNanos(int partitionCount, long nowNanos) {
-        int partitionsPerInterval = nowNanos < backlogEndNanos ? BACKLOG_PARTITIONS_PER_INTERVAL : PARTITIONS_PER_INTERVAL;
+        int partitionsPerInterval =
+                nowNanos < backlogEndNanos ? BACKLOG_PARTITIONS_PER_INTERVAL : PARTITIONS_PER_INTERVAL;
         long intervalCount = Math.max(
                 Math.round((double) partitionCount / partitionsPerInterval),
                 (sessionCount + MAX_REQUESTS_PER_INTERVAL - 1) / MAX_REQUESTS_PER_INTERVAL);

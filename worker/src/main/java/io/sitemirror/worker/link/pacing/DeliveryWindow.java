@@ -190,7 +190,9 @@ public final class DeliveryWindow {
     private void raiseBase(long roundTripNanos, Transmission sample) {
         long raisedNanos = roundTripNanos - TARGET_DELAY_NANOS * 2 / 3;
         long limitNanos = Math.max(baseRoundTripNanos, minRoundTripNanos + MAX_BASE_INCREASE_NANOS);
-        if (roundTripNanos > baseRoundTripNanos + 2 * TARGET_DELAY_NANOS && baseConfirmed && sample.inFlightBytes <= 2 * MIN_WINDOW) {
+        if (roundTripNanos > baseRoundTripNanos + 2 * TARGET_DELAY_NANOS
+                && baseConfirmed
+                && sample.inFlightBytes <= 2 * MIN_WINDOW) {
             baseRoundTripNanos = roundTripNanos;
             baseConfirmed = false;
         } else {

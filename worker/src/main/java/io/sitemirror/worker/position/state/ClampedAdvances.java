@@ -12,10 +12,11 @@ import java.util.function.Consumer;
 /**
  * Paces the commits that only follow a growing copy. A request names one group, so a group's clamped positions wait
  * together, and join any translation of the group that is planned in the meantime. Each transaction takes the
- * groups that have waited for {@link #MAX_WAIT_NANOS}, and at least a few, oldest first.
+ * groups that have waited for {@link #MAX_WAIT_NANOS}, or all if they are few.
  */
 public final class ClampedAdvances<P extends ShardPosition> {
-    private static final int MIN_GROUP_COUNT = 32;
+    /** So few groups cost little, and need not wait. */
+    private static final int MAX_IMMEDIATE_GROUP_COUNT = 32;
 
     /**
      * In a backlog every group waits, and committing all in each transaction would overload workers and brokers. The wait counts
@@ -59,8 +60,11 @@ public final class ClampedAdvances<P extends ShardPosition> {
         long dueCount = batches.values().stream()
                 .takeWhile(batch -> nowNanos - batch.startNanos() >= MAX_WAIT_NANOS)
                 .count();
-        long groupCount = skipNextRelease ? 0 : Math.max(MIN_GROUP_COUNT, dueCount);
+        long groupCount = batches.size() <= MAX_IMMEDIATE_GROUP_COUNT ? batches.size() : dueCount;
+        batches.keySet().stream()
+                .limit(skipNextRelease ? 0 : groupCount)
+                .toList()
+                .forEach(this::releaseGroup);
         skipNextRelease = false;
-        batches.keySet().stream().limit(groupCount).toList().forEach(this::releaseGroup);
     }
 }
