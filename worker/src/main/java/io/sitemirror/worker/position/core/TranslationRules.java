@@ -96,7 +96,14 @@ final class TranslationRules {
         }
     }
 
-    static void discardOffset(Position position) {
+    /** Compaction may also have removed an unstored first translation, which the next commit then continues. */
+ static void discardLog(GroupUpdate update, Position position) {
+ discardOffset(position);
+ boolean translatable = (!position.checkpoints.isEmpty() || position.hasFlag(Flag.SEEDED)) && position.state != State.RESET_POLICY
+ && !position.hasFlag(Flag.USED) && !update.group.hasPendingDeletion;
+ position.setFlag(Flag.UNVERIFIED, position.hasFlag(Flag.UNVERIFIED) || translatable); }
+
+ private static void discardOffset(Position position) {
         position.setFlag(Flag.UNVERIFIED, position.state == State.COMMITTED || position.state == State.TRANSLATED);
         position.recordOffset = Position.NO_OFFSET;
         position.unclamped = null;
