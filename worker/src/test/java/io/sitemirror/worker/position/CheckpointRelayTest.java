@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import io.sitemirror.worker.position.LegacyBehavior.Deletion;
 import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -75,6 +76,7 @@ class CheckpointRelayTest extends PositionScenario {
     }
 
     @Test
+    @LegacyBehavior(Deletion.LAST_ACTIVE_SITE)
     void regainedPositionExpiresLikeTheCommitThatItReplaces() {
         rebuildNorth();
         List<Long> refreshedOffsets = new ArrayList<>();

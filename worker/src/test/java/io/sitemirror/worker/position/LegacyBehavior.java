@@ -26,6 +26,8 @@ import org.junit.jupiter.api.extension.ExtensionContext;
         UNSTORED_REWIND,
         /** Conflicts from a second start or two disregarded translations, and inferred commit intervals. */
         INFERRED_CONFLICT,
+        /** A site in {@code groups.owners} takes other sites' positions outside a conflict. */
+        OWNER_FOLLOWS,
         /** Seeds as replicated checkpoints. */
         REPLICATED_SEEDS,
         /** The reports of ambiguous rewinds and unconfirmed replays. */

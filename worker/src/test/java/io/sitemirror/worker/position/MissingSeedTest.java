@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import io.sitemirror.worker.position.LegacyBehavior.Deletion;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.Test;
@@ -50,7 +51,7 @@ class MissingSeedTest extends CommitScenario {
         mesh.sites.forEach(site -> site.setPartitionCount(2));
         mesh.advanceSeconds(8);
 
-        assertThat(harbor.fetchPosition("other", ORIGIN)).isZero();
+        assertThat(harbor.fetchPosition("other", ORIGIN)).isEqualTo(EngineChoice.select(Deletion.REPLICATED_SEEDS, 0L, 5L));
         assertThat(runFailover(harbor, "other")).isFalse();
 
         mesh.restoreAll();

@@ -3,6 +3,7 @@ package io.sitemirror.worker.position;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import io.sitemirror.worker.position.LegacyBehavior.Deletion;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -55,7 +56,7 @@ class PositionConflictTest extends PositionScenario {
         assertPositions(507, 507, 507);
         assertThat(harbor.getProblemKinds()).isEmpty();
         commitAndWait(harbor, 700);
-        assertPositions(700, 700, 700);
+        assertPositions(EngineChoice.select(Deletion.OWNER_FOLLOWS, 700, 507), 700, 700);
     }
 
     @ParameterizedTest
@@ -71,7 +72,8 @@ class PositionConflictTest extends PositionScenario {
         configureGroups("owners: " + owners);
         mesh.advanceSeconds(10);
 
-        assertPositions(position, position, position);
+        long atEast = owners.contains("east") ? EngineChoice.select(Deletion.OWNER_FOLLOWS, position, 207L) : position;
+        assertPositions(position, atEast, position);
         mesh.sites.forEach(site -> assertThat(site.getProblemKinds()).isEmpty());
     }
 

@@ -2,7 +2,6 @@ package io.sitemirror.worker.position;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sitemirror.testing.KnownBug;
 import io.sitemirror.worker.position.session.ShardId;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -136,7 +135,7 @@ class ReusedGroupStateLossTest extends CommitScenario {
 
         restartWithoutState();
 
-        KnownBug.expectFailure(
+        EngineChoice.expectLegacyFailure(
                 "state-loss-raises-reused-group",
                 "but was: 200L",
                 () -> assertThat(east.fetchPosition(GROUP, ORIGIN)).isEqualTo(-1));

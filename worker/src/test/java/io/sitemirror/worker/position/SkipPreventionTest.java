@@ -8,6 +8,7 @@ import io.sitemirror.worker.testing.SimulatedLog;
 import io.sitemirror.worker.testing.TestConfigs;
 import java.time.Duration;
 import java.util.List;
+import io.sitemirror.worker.position.LegacyBehavior.Deletion;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
@@ -56,6 +57,7 @@ class SkipPreventionTest extends PositionScenario {
     }
 
     @Test
+    @LegacyBehavior(Deletion.INFERRED_CONFLICT)
     void consumerWithASlowCommitIntervalIsNotAdvancedUntilItMissesACommit() {
         for (int position = 101; position <= 103; position++) {
             mesh.advanceSeconds(60);
@@ -84,6 +86,7 @@ class SkipPreventionTest extends PositionScenario {
     }
 
     @Test
+    @LegacyBehavior(Deletion.INFERRED_CONFLICT)
     void consumerThatDisregardsTwoTranslationsIsInAConflict() {
         for (int round = 1; round <= 3; round++) {
             east.commitPosition(GROUP, ORIGIN, 500 + round);
@@ -97,6 +100,7 @@ class SkipPreventionTest extends PositionScenario {
     }
 
     @Test
+    @LegacyBehavior(Deletion.INFERRED_CONFLICT)
     void batchJobIsInAConflictWithAConsumerThatRunsContinuously() {
         configureGroups("max-overlap: 10s");
         north.joinGroup(GROUP, List.of(ORIGIN));

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import io.sitemirror.worker.position.LegacyBehavior.Deletion;
 import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -157,7 +158,7 @@ class StateLossTest extends CommitScenario {
         commitAndWait(east, 800);
         mesh.advanceSeconds(10);
 
-        assertPositions(800, 800, 800);
+        assertPositions(EngineChoice.select(Deletion.GUESSED_LINEAGE, 800, 20), 800, EngineChoice.select(Deletion.GUESSED_LINEAGE, 800, 20));
         mesh.sites.forEach(site -> assertThat(site.getProblemKinds()).isEmpty());
     }
 
@@ -169,7 +170,7 @@ class StateLossTest extends CommitScenario {
 
         deleteState(east, false);
         mesh.advanceSeconds(5);
-        assertThat(harbor.getProblemKinds()).containsExactly("position_rewind_ambiguous");
+        assertThat(harbor.getProblemKinds()).containsExactlyElementsOf(EngineChoice.select(Deletion.AMBIGUITY_REPORTS, List.of("position_rewind_ambiguous"), List.<String>of()));
 
         commitAndWait(north, 110);
         mesh.restoreAll();
@@ -209,7 +210,7 @@ class StateLossTest extends CommitScenario {
         east.setEndOffset(ORIGIN, 1_000);
         commitAndWait(east, 800);
 
-        assertPositions(800, 800, 800);
+        assertPositions(EngineChoice.select(Deletion.GUESSED_LINEAGE, 800, 20), 800, EngineChoice.select(Deletion.GUESSED_LINEAGE, 800, 20));
     }
 
     @Test
@@ -312,6 +313,7 @@ class StateLossTest extends CommitScenario {
     }
 
     @Test
+    @LegacyBehavior(Deletion.UNSTORED_REWIND)
     void rewindIsTranslatedButNotConfirmedWhileItsStatePartitionHasNoLeader() {
         SimulatedLog stateLog = east.coordinator.getLog(ShardId.STATE_TOPIC, GROUP);
         SimulatedCommands commands = new SimulatedCommands(mesh, report -> {});
@@ -329,6 +331,7 @@ class StateLossTest extends CommitScenario {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
+    @LegacyBehavior(Deletion.UNSTORED_REWIND)
     void unstoredRewindSurvivesATakeoverWhileItsSourceIsUnreachable(boolean hasRunAtEast) {
         commitAndBackUp(hasRunAtEast ? east : north, 200);
         SimulatedLog stateLog = east.coordinator.getLog(ShardId.STATE_TOPIC, GROUP);
@@ -465,7 +468,7 @@ class StateLossTest extends CommitScenario {
         deleteState(east, false);
         mesh.advanceSeconds(15);
 
-        assertPositions(800, 800, 800);
+        assertPositions(EngineChoice.select(Deletion.GUESSED_LINEAGE, 800, 30), EngineChoice.select(Deletion.GUESSED_LINEAGE, 800, 30), EngineChoice.select(Deletion.GUESSED_LINEAGE, 800, 30));
     }
 
     @Test
@@ -604,7 +607,7 @@ class StateLossTest extends CommitScenario {
         deleteState(harbor, false);
         mesh.advanceSeconds(10);
 
-        assertThat(harbor.fetchPosition(GROUP, ORIGIN)).isEqualTo(90);
+        assertThat(harbor.fetchPosition(GROUP, ORIGIN)).isEqualTo(EngineChoice.select(Deletion.GUESSED_LINEAGE, 90L, 20L));
     }
 
     /** The replay has passed East's last translation, but the rewind is later than East's run. */
@@ -680,7 +683,7 @@ class StateLossTest extends CommitScenario {
         commitAndWait(east, 800);
         mesh.advanceSeconds(5);
 
-        assertPositions(800, 800, 800);
+        assertPositions(EngineChoice.select(Deletion.GUESSED_LINEAGE, 800, 620), 800, EngineChoice.select(Deletion.GUESSED_LINEAGE, 800, 620));
     }
 
     @ParameterizedTest

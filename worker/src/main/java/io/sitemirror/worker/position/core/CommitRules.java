@@ -3,7 +3,6 @@ package io.sitemirror.worker.position.core;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.position.core.Position.Flag;
 import io.sitemirror.worker.position.core.Position.State;
-import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -213,23 +212,7 @@ final class CommitRules {
                 && (!position.hasOwnCommit()
                         || update.select(position).winners().stream()
                                 .anyMatch(winner ->
-                                        !winner.site().equals(update.site) && mayBeFurther(position, winner)));
-    }
-
-    private static boolean mayBeFurther(Position position, Version version) {
-        Checkpoint other = position.findCheckpoint(version.site(), version.lineage());
-        Checkpoint own = position.checkpoints.stream()
-                .filter(checkpoint -> !checkpoint.getSite().equals(version.site())
-                        && checkpoint.getLineage().equals(position.lineage))
-                .max(Comparator.comparingLong(
-                        checkpoint -> checkpoint.progress().position().offset()))
-                .orElse(null);
-        return other == null
-                || own == null
-                || position.resetCount == 1
-                || position.lineage.lacksRewind(version.lineage())
-                || other.progress().position().offset()
-                        > own.progress().position().offset();
+                                        !winner.site().equals(update.site) ));
     }
 
     private static boolean isForeign(Position position, GroupEvent.Committed commit) {
