@@ -2,6 +2,7 @@ package io.sitemirror.worker.position;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sitemirror.worker.position.LegacyBehavior.Deletion;
 import io.sitemirror.worker.position.session.ShardId;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
@@ -9,7 +10,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import io.sitemirror.worker.position.LegacyBehavior.Deletion;
 import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

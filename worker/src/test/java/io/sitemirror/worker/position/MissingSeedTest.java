@@ -4,6 +4,7 @@ import static io.sitemirror.worker.position.SeedingTest.addCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.worker.config.NamePattern;
+import io.sitemirror.worker.position.LegacyBehavior.Deletion;
 import io.sitemirror.worker.position.session.ShardId;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
@@ -14,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
-import io.sitemirror.worker.position.LegacyBehavior.Deletion;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.Test;
@@ -51,7 +51,8 @@ class MissingSeedTest extends CommitScenario {
         mesh.sites.forEach(site -> site.setPartitionCount(2));
         mesh.advanceSeconds(8);
 
-        assertThat(harbor.fetchPosition("other", ORIGIN)).isEqualTo(EngineChoice.select(Deletion.REPLICATED_SEEDS, 0L, 5L));
+        assertThat(harbor.fetchPosition("other", ORIGIN))
+                .isEqualTo(EngineChoice.select(Deletion.REPLICATED_SEEDS, 0L, 5L));
         assertThat(runFailover(harbor, "other")).isFalse();
 
         mesh.restoreAll();

@@ -3,12 +3,12 @@ package io.sitemirror.worker.position;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.worker.kafka.group.GroupRecord;
+import io.sitemirror.worker.position.LegacyBehavior.Deletion;
 import io.sitemirror.worker.position.session.ShardId;
 import io.sitemirror.worker.testing.SimulatedLog;
 import io.sitemirror.worker.testing.TestConfigs;
 import java.time.Duration;
 import java.util.List;
-import io.sitemirror.worker.position.LegacyBehavior.Deletion;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.testing.KnownBug;
 import io.sitemirror.worker.kafka.group.GroupRecord;
+import io.sitemirror.worker.position.LegacyBehavior.Deletion;
 import io.sitemirror.worker.position.session.ShardId;
 import io.sitemirror.worker.testing.SimulatedLog;
 import io.sitemirror.worker.topic.RemoteTopic;
@@ -13,7 +14,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import io.sitemirror.worker.position.LegacyBehavior.Deletion;
 import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -158,7 +158,10 @@ class StateLossTest extends CommitScenario {
         commitAndWait(east, 800);
         mesh.advanceSeconds(10);
 
-        assertPositions(EngineChoice.select(Deletion.GUESSED_LINEAGE, 800, 20), 800, EngineChoice.select(Deletion.GUESSED_LINEAGE, 800, 20));
+        assertPositions(
+                EngineChoice.select(Deletion.GUESSED_LINEAGE, 800, 20),
+                800,
+                EngineChoice.select(Deletion.GUESSED_LINEAGE, 800, 20));
         mesh.sites.forEach(site -> assertThat(site.getProblemKinds()).isEmpty());
     }
 
@@ -170,7 +173,9 @@ class StateLossTest extends CommitScenario {
 
         deleteState(east, false);
         mesh.advanceSeconds(5);
-        assertThat(harbor.getProblemKinds()).containsExactlyElementsOf(EngineChoice.select(Deletion.AMBIGUITY_REPORTS, List.of("position_rewind_ambiguous"), List.<String>of()));
+        assertThat(harbor.getProblemKinds())
+                .containsExactlyElementsOf(EngineChoice.select(
+                        Deletion.AMBIGUITY_REPORTS, List.of("position_rewind_ambiguous"), List.<String>of()));
 
         commitAndWait(north, 110);
         mesh.restoreAll();
@@ -210,7 +215,10 @@ class StateLossTest extends CommitScenario {
         east.setEndOffset(ORIGIN, 1_000);
         commitAndWait(east, 800);
 
-        assertPositions(EngineChoice.select(Deletion.GUESSED_LINEAGE, 800, 20), 800, EngineChoice.select(Deletion.GUESSED_LINEAGE, 800, 20));
+        assertPositions(
+                EngineChoice.select(Deletion.GUESSED_LINEAGE, 800, 20),
+                800,
+                EngineChoice.select(Deletion.GUESSED_LINEAGE, 800, 20));
     }
 
     @Test
@@ -468,7 +476,10 @@ class StateLossTest extends CommitScenario {
         deleteState(east, false);
         mesh.advanceSeconds(15);
 
-        assertPositions(EngineChoice.select(Deletion.GUESSED_LINEAGE, 800, 30), EngineChoice.select(Deletion.GUESSED_LINEAGE, 800, 30), EngineChoice.select(Deletion.GUESSED_LINEAGE, 800, 30));
+        assertPositions(
+                EngineChoice.select(Deletion.GUESSED_LINEAGE, 800, 30),
+                EngineChoice.select(Deletion.GUESSED_LINEAGE, 800, 30),
+                EngineChoice.select(Deletion.GUESSED_LINEAGE, 800, 30));
     }
 
     @Test
@@ -607,7 +618,8 @@ class StateLossTest extends CommitScenario {
         deleteState(harbor, false);
         mesh.advanceSeconds(10);
 
-        assertThat(harbor.fetchPosition(GROUP, ORIGIN)).isEqualTo(EngineChoice.select(Deletion.GUESSED_LINEAGE, 90L, 20L));
+        assertThat(harbor.fetchPosition(GROUP, ORIGIN))
+                .isEqualTo(EngineChoice.select(Deletion.GUESSED_LINEAGE, 90L, 20L));
     }
 
     /** The replay has passed East's last translation, but the rewind is later than East's run. */
@@ -683,7 +695,10 @@ class StateLossTest extends CommitScenario {
         commitAndWait(east, 800);
         mesh.advanceSeconds(5);
 
-        assertPositions(EngineChoice.select(Deletion.GUESSED_LINEAGE, 800, 620), 800, EngineChoice.select(Deletion.GUESSED_LINEAGE, 800, 620));
+        assertPositions(
+                EngineChoice.select(Deletion.GUESSED_LINEAGE, 800, 620),
+                800,
+                EngineChoice.select(Deletion.GUESSED_LINEAGE, 800, 620));
     }
 
     @ParameterizedTest

@@ -211,8 +211,7 @@ final class CommitRules {
         return !running
                 && (!position.hasOwnCommit()
                         || update.select(position).winners().stream()
-                                .anyMatch(winner ->
-                                        !winner.site().equals(update.site) ));
+                                .anyMatch(winner -> !winner.site().equals(update.site)));
     }
 
     private static boolean isForeign(Position position, GroupEvent.Committed commit) {

@@ -97,13 +97,16 @@ final class TranslationRules {
     }
 
     /** Compaction may also have removed an unstored first translation, which the next commit then continues. */
- static void discardLog(GroupUpdate update, Position position) {
- discardOffset(position);
- boolean translatable = (!position.checkpoints.isEmpty() || position.hasFlag(Flag.SEEDED)) && position.state != State.RESET_POLICY
- && !position.hasFlag(Flag.USED) && !update.group.hasPendingDeletion;
- position.setFlag(Flag.UNVERIFIED, position.hasFlag(Flag.UNVERIFIED) || translatable); }
+    static void discardLog(GroupUpdate update, Position position) {
+        discardOffset(position);
+        boolean translatable = (!position.checkpoints.isEmpty() || position.hasFlag(Flag.SEEDED))
+                && position.state != State.RESET_POLICY
+                && !position.hasFlag(Flag.USED)
+                && !update.group.hasPendingDeletion;
+        position.setFlag(Flag.UNVERIFIED, position.hasFlag(Flag.UNVERIFIED) || translatable);
+    }
 
- private static void discardOffset(Position position) {
+    private static void discardOffset(Position position) {
         position.setFlag(Flag.UNVERIFIED, position.state == State.COMMITTED || position.state == State.TRANSLATED);
         position.recordOffset = Position.NO_OFFSET;
         position.unclamped = null;

@@ -218,31 +218,34 @@ class GroupMachineTest {
     }
 
     @Test
- void commitAfterACompactedAndUnstoredTranslationIsNoIndependentStart() {
- TopicPartition added = new TopicPartition("orders", 2);
- north.commitOffset(added, 100);
- north.runTasks();
- north.outbox.forEach(east::receiveMessage);
- east.applyEvent(new GroupEvent.OffsetsDiscarded());
- east.commitOffset(added, 120);
- mesh.advanceSeconds(10);
+    void commitAfterACompactedAndUnstoredTranslationIsNoIndependentStart() {
+        TopicPartition added = new TopicPartition("orders", 2);
+        north.commitOffset(added, 100);
+        north.runTasks();
+        north.outbox.forEach(east::receiveMessage);
+        east.applyEvent(new GroupEvent.OffsetsDiscarded());
+        east.commitOffset(added, 120);
+        mesh.advanceSeconds(10);
 
- assertThat(mesh.sites).noneMatch(CoreSite::hasConflict);
- assertOffsets(added, 120, 120, 120); }
+        assertThat(mesh.sites).noneMatch(CoreSite::hasConflict);
+        assertOffsets(added, 120, 120, 120);
+    }
 
- @Test
- void restartAtTheLogEndPassesNoRunThatWentOnDuringACut() {
- mesh.isolateSite(north);
- north.removeOffsets(FIRST, SECOND);
- north.commitOffset(FIRST, 900);
- east.commitOffset(FIRST, 200);
- mesh.advanceSeconds(10);
- mesh.restoreLinks();
- mesh.advanceSeconds(10);
+    @Test
+    void restartAtTheLogEndPassesNoRunThatWentOnDuringACut() {
+        mesh.isolateSite(north);
+        north.removeOffsets(FIRST, SECOND);
+        north.commitOffset(FIRST, 900);
+        east.commitOffset(FIRST, 200);
+        mesh.advanceSeconds(10);
+        mesh.restoreLinks();
+        mesh.advanceSeconds(10);
 
- assertOffsets(FIRST, 900, 200, 200); }
+        assertOffsets(FIRST, 900, 200, 200);
+    }
 
- @Test void offsetsAreRestoredOnlyWithinTheRetentionAndTheGroupIsThenForgotten() {
+    @Test
+    void offsetsAreRestoredOnlyWithinTheRetentionAndTheGroupIsThenForgotten() {
         mesh.advanceTime(Duration.ofDays(6));
         east.removeOffsets(FIRST);
         mesh.advanceSeconds(1);
