@@ -20,6 +20,8 @@ including those to the link and to positions, shortened the recovery from a 60 s
 
 ## Deferring live partitions
 
+This was later [replaced by longer record intervals](backlog-admission.md#each-change-by-itself).
+
 A partition that has caught up returns to one-record batches, which take the CPU that the remaining backlog needs. While 100 lagging
 streams of its priority wait, it is now fetched every 5 s. By itself, that shortened a recovery at the full load from 15.3 to 13.6 s,
 and lowered RSS from 1.19 to 1.03 GB (one run each). The cost is up to 5 s of lag for those partitions, also during a wide backfill.

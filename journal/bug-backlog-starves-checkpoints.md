@@ -1,6 +1,6 @@
 # A backlog makes checkpoints older than 10 s
 
-Partly fixed. Found by the full-load recovery benchmark: 21 to 48 s with a killed worker. Checkpoints had priority on the link, but not in workers and brokers.
+Partly fixed; [the admission rule](backlog-admission.md) has since replaced design 4. Found by the full-load recovery benchmark: 21 to 48 s with a killed worker. Checkpoints had priority on the link, but not in workers and brokers.
 
 `ImportDelayMonitor` detects late shards, and `BacklogThrottle` then limits backlog fetches. `BacklogThrottleTest` and `ImportDelayTest` cover them.
 The remaining miss needs the full load on a nearly saturated machine. `OpenCheckpointAgeBugsTest` models it by slow transactions, not by CPU time.
