@@ -76,7 +76,7 @@ within 15 s. The cost: where the minimum windows alone queue for 1.2 s, the queu
 **Age in a backlog.** In the 180 s run with traces, Harbor's workers measured at most 5.3 s after the first import. The signal was on until 6 s after the link's return, and then only briefly at 24 to 27 s.
 A transaction took 0.6 to 0.9 s: 230 to 490 ms to send, 80 to 110 ms to read, and 200 to 460 ms until its marker. The confirmed age is about 2 s above the workers', which omit
 the 2.5 s wait of clamped positions. The checker's interval of 1 s and its lateness make up the rest. Untried, in this order: observe old positions more often, count the clamped wait in the signal,
-serve the shards in turn in `ConnectionPool`, and do not wait for unclamped values. A threshold of 4 s would have been on for half of that backlog, so both targets together probably need the CPU time of a cheaper record path.
+serve the shards in turn in `ConnectionPool`, and do not wait for unclamped values. A threshold of 4 s would have been reached during half of that backlog, so both targets together probably need the CPU time of a cheaper record path.
 
 **A site's return and first commits with replicated brokers are not fixed.** The return with 2,000 groups on idle cores reached 9.8 s, while an application's first transaction took 4.0 s.
 A run with 6,600 groups and a control without workers did not finish in 420 s; its workers logged `position_shard_unavailable`, and its other output was lost. So there is no control yet.
