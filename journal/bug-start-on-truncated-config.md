@@ -21,8 +21,7 @@ a finished file with fewer exclusions, which must apply. Only a required end mar
 A typographic dash in a character class, as in a pattern that was pasted from a document, also excluded too little. A topic pattern with a character outside ASCII is now refused (`TopicPatternsTest`, which failed before).
 Any other typo gives a valid pattern for other names.
 
-**Reloads need evidence.** A reload that exports more now needs the marker, or a file that was replaced by renaming. A change that is written in place waits, with `config_incomplete`
-(`exportsNoMoreForAFileThatIsWrittenInPlaceUntilItsEndIsMarked`). Requiring the marker for renamed files too was rejected: configuration management and ConfigMaps rename complete files, and would all have broken.
-A worker that starts on a truncated file gets no shards while others run with the complete one.
-
-Two cases remain: the first worker of a site starts during the writer's pause, or the writer deletes the file, creates it with a first part, and pauses. A `${file:PATH}` also still applies after 10 s.
+**A required marker, tried and undone.** `111f08aa` applied a reload that exports more only if the file ended with the marker or had been replaced by renaming, and reported any other.
+That closed the common case. It also broke programs that follow the documents of `023d4171`: a regression reproduction that changes an exclusion in place, and waits 14 s, never got its topic.
+I had searched only the scripts for such writers, and missed those in Java. Holding back only a file that has fewer lines would pass them, but is another guess.
+The choice between this leak and that upgrade step is open. A worker that starts on a truncated file now gets no shards while others run with the complete one.

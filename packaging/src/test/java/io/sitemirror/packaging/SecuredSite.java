@@ -6,7 +6,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,10 +55,7 @@ final class SecuredSite implements AutoCloseable {
     }
 
     void writeFile(String fileName, String content) throws IOException {
-        Files.move(
-                Files.writeString(directory.resolve(fileName + ".new"), content),
-                directory.resolve(fileName),
-                StandardCopyOption.ATOMIC_MOVE);
+        Files.writeString(directory.resolve(fileName), content);
     }
 
     /** Returns {@code exampleSection} with this site's addresses. */

@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.extension.AfterEachCallback;
@@ -31,11 +30,7 @@ final class SharedTestbed extends TypeBasedParameterResolver<Testbed> implements
             implements AutoCloseable {
         void revertFaults() throws IOException {
             if (!Files.readString(testbed.getConfigFile()).equals(initialConfig)) {
-                Path newFile = testbed.getConfigFile().resolveSibling("sitemirror.yaml.new");
-                Files.move(
-                        Files.writeString(newFile, initialConfig),
-                        testbed.getConfigFile(),
-                        StandardCopyOption.ATOMIC_MOVE);
+                Files.writeString(testbed.getConfigFile(), initialConfig);
             }
             initialShapes.forEach(testbed::setLinkShape);
             for (ProcessUsage process : testbed.getProcessUsage()) {

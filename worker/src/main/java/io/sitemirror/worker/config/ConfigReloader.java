@@ -13,8 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies changes of the configuration file to a running worker. An invalid file changes nothing. */
 public final class ConfigReloader {
-    private static final String INCOMPLETE_PROBLEM = "config_incomplete";
-
     private final Path file;
     private final String site;
     private final ObservableValue<MirrorConfig> config;
@@ -47,39 +45,26 @@ public final class ConfigReloader {
         if (watcher.pollChange()) {
             pendingConfig = null;
             parsed = false;
-            problems.clear(INCOMPLETE_PROBLEM, file.toString());
         } else if (!parsed) {
             parsed = true;
             reload();
         }
         if (pendingConfig != null && (isSafeIfTruncated(pendingConfig, config.get()) || watcher.isComplete())) {
-            if (watcher.mayBeContinued() && !exportsNoMore(pendingConfig, config.get())) {
-                problems.report(
-                        INCOMPLETE_PROBLEM,
-                        file.toString(),
-                        "The file was written in place and may export more, so it is not applied before its writer has marked its end.",
-                        "Append the line '...' to it, or replace it by renaming.");
-            } else {
-                config.set(pendingConfig);
-            }
+            config.set(pendingConfig);
             pendingConfig = null;
         }
     }
 
-    private static boolean exportsNoMore(MirrorConfig next, MirrorConfig current) {
+    /** A partly written file can be valid. Returns whether it exports nothing more, and keeps ACLs, overrides and budgets. */
+    private static boolean isSafeIfTruncated(MirrorConfig next, MirrorConfig current) {
         return next.topics().isSubsetOf(current.topics())
                 && next.groups().isSubsetOf(current.groups())
+                && (next.replication().syncAcls() || !current.replication().syncAcls())
                 && current.replication()
                         .aclExemptTopics()
                         .containsAll(next.replication().aclExemptTopics())
                 && isSubset(next.flows(), current.flows())
-                && current.sites().keySet().containsAll(next.sites().keySet());
-    }
-
-    /** A partly written file can be valid. Returns whether it exports nothing more, and keeps ACLs, overrides and budgets. */
-    private static boolean isSafeIfTruncated(MirrorConfig next, MirrorConfig current) {
-        return exportsNoMore(next, current)
-                && (next.replication().syncAcls() || !current.replication().syncAcls())
+                && current.sites().keySet().containsAll(next.sites().keySet())
                 && next.topics().overrides().equals(current.topics().overrides())
                 && deletesNoEarlier(next.replication(), current.replication())
                 && next.links().keySet().containsAll(current.links().keySet());

@@ -8,7 +8,6 @@ import io.sitemirror.worker.status.ProblemRegistry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
@@ -80,24 +79,9 @@ class ConfigReloaderTest {
         pollAfter(Duration.ofSeconds(10));
         assertThat(config.get().topics().isIncluded("salaries")).isFalse();
 
-        Files.move(Files.writeString(file.resolveSibling("new"), truncated), file, StandardCopyOption.ATOMIC_MOVE);
-        pollAfter(Duration.ZERO);
+        rewriteFile(truncated);
         pollAfter(Duration.ofSeconds(10));
         assertThat(config.get().topics().isIncluded("salaries")).isTrue();
-    }
-
-    @Test
-    void exportsNoMoreForAFileThatIsWrittenInPlaceUntilItsEndIsMarked() throws IOException {
-        rewriteFile(YAML + "topics: {exclude: [salaries]}\n");
-        rewriteFile(YAML);
-        pollAfter(Duration.ofHours(1));
-        assertThat(config.get().topics().isIncluded("salaries")).isFalse();
-        assertThat(problems.getProblems()).extracting(Problem::kind).containsExactly("config_incomplete");
-
-        rewriteFile(YAML + "...\n");
-
-        assertThat(config.get().topics().isIncluded("salaries")).isTrue();
-        assertThat(problems.getProblems()).isEmpty();
     }
 
     @Test
