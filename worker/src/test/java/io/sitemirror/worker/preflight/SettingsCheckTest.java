@@ -129,6 +129,7 @@ class SettingsCheckTest {
         "certificate_expiring, true, true",
         "certificate_expiring, false, false",
         "offsets_deleted, true, false",
+        "copy_retention_enforced, true, false",
         "kind_of_a_later_release, true, false"
     })
     void failsForAProblemThatIsNotAdvisoryAndForASilentWorker(String kind, boolean reachable, boolean passed) {

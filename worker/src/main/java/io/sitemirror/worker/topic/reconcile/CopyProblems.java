@@ -36,7 +36,7 @@ final class CopyProblems {
         if (!retention.getEnforcedNames().isEmpty()) {
             context.problems()
                     .report(
-                            "copy_retention_differs",
+                            "copy_retention_enforced",
                             name,
                             "The brokers reject an unlimited " + String.join(" and ", retention.getEnforcedNames())
                                     + ", so they can delete records of the copy that its origin retains.",

@@ -431,6 +431,7 @@ class TopicReconciliationIT {
 
         waitForConfigs("north.policy-limited", Map.of("retention.ms", "86400000"));
         waitForProblem("north.policy-limited", "reject an unlimited retention.ms");
+        waitForProblem("north.policy-limited", "copy_retention_enforced");
     }
 
     @Test
