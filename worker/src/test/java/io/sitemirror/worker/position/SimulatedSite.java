@@ -1,5 +1,8 @@
 package io.sitemirror.worker.position;
 
+import io.sitemirror.worker.history.HistoryEntry;
+import io.sitemirror.worker.history.HistoryPosition;
+
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.kafka.group.GroupRecord;
@@ -35,6 +38,8 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedSite extends AbstractSite {
     private static final Uuid TOPIC_ID = new Uuid(1, 1);
     private static final String TOPIC = "orders";
+    private static final long FIRST_HISTORY_ID = 1;
+    private static final long REPLACEMENT_HISTORY_ID = 2;
 
     /** Converts by the offsets that the test has set. */
     private final class ScriptedTranslator implements OffsetTranslator {
@@ -90,6 +95,21 @@ final class SimulatedSite extends AbstractSite {
                             && position.offset() > lostTailOffset
                     ? new LocalPosition(lostOffset, LocalPosition.Kind.BEFORE_GAP)
                     : toLocal(partition, position);
+        }
+
+        @Override
+        public HistoryPosition identifyPosition(TopicPartition partition, long offset, OriginPosition position) {
+            long historyId = position.offset() > replacementStartOffset ? REPLACEMENT_HISTORY_ID : FIRST_HISTORY_ID;
+            return HistoryPosition.of(position, identifiesHistories ? historyId : HistoryEntry.NO_ID);
+        }
+
+        @Override
+        public @Nullable LocalPosition translatePosition(TopicPartition partition, HistoryPosition position, @Nullable List<OriginGap> gaps, long groupOffset, long readEndOffset) {
+            String origin = getOrigin(partition);
+            boolean lost = position.historyId() == FIRST_HISTORY_ID && position.offset() > replacementStartOffset;
+            return lost && getEndOffset(origin) >= replacementStartOffset
+                    ? new LocalPosition(replacementStartOffset + getShift(origin), LocalPosition.Kind.DIVERGED)
+                    : toLocal(partition, position.toOriginPosition(), gaps, groupOffset, readEndOffset);
         }
 
         @Override
@@ -156,6 +176,12 @@ final class SimulatedSite extends AbstractSite {
 
     /** The origin offset at which leader epoch 0 ends in this site's logs. */
     long firstEpochEndOffset = Long.MAX_VALUE;
+
+    /** Whether commits get a history ID, which the legacy engine does not ask for. */
+    boolean identifiesHistories;
+
+    /** The origin offset from which this site's logs hold the records that a restored origin has written. */
+    long replacementStartOffset = Long.MAX_VALUE;
 
     /** The gaps that every copy has found after its commits. */
     List<OriginGap> copyGaps = List.of();

@@ -409,8 +409,10 @@ class StateLossTest extends CommitScenario {
     /** The epoch of that commit may be one that the restored log has reused. */
     @Test
     void restoredOriginKeepsACommitThatFollowsTheRestore() {
+        north.identifiesHistories = true;
         Backup backup = commitAndBackUp(north, 200);
         commitAndWait(north, 900);
+        north.replacementStartOffset = 200;
 
         restoreBackup(backup, () -> north.commitPosition(GROUP, ORIGIN, 210), 15);
 
@@ -419,8 +421,10 @@ class StateLossTest extends CommitScenario {
 
     @Test
     void restoredOriginKeepsACommitThatFollowsTheRestoreAfterASecondRestart() {
+        north.identifiesHistories = true;
         Backup backup = commitAndBackUp(north, 200);
         commitAndWait(north, 900);
+        north.replacementStartOffset = 200;
         restoreBackup(backup, () -> mesh.isolateSite(north), 5);
         commitAndWait(north, 210);
         mesh.advanceSeconds(12);
@@ -526,10 +530,12 @@ class StateLossTest extends CommitScenario {
     /** The backup ends at offset 700, and the restored log has other records from there on. */
     @Test
     void restoredOriginRegainsItsCommitOfALaterLeaderEpochUpToTheBackupsEnd() {
+        north.identifiesHistories = true;
         Backup backup = commitAndBackUp(north, 200);
         north.originLeaderEpoch = 1;
         commitAndWait(north, 900);
         north.firstEpochEndOffset = 700;
+        north.replacementStartOffset = 700;
 
         restoreBackup(backup);
         assertPositions(700, 900, 900);
@@ -724,11 +730,13 @@ class StateLossTest extends CommitScenario {
     }
 
     private void restoreOriginFromEarlierLeaderEpoch() {
+        north.identifiesHistories = true;
         Backup backup = commitAndBackUp(north, 200);
         north.originLeaderEpoch = 1;
         commitAndWait(north, 900);
         north.originLeaderEpoch = 0;
         north.firstEpochEndOffset = 200;
+        north.replacementStartOffset = 200;
         restoreBackup(backup);
     }
 

@@ -156,11 +156,14 @@ class UnclampedPositionTest extends PositionScenario {
         long stateEndOffset = stateLog.getEndOffset();
         long commitsEndOffset =
                 north.coordinator.getLog(GroupRecord.TOPIC, GROUP).getEndOffset();
+        north.identifiesHistories = true;
         harbor.setEndOffset(ORIGIN, 200);
         commitAndWait(north, 500);
         assertThat(readClampedPosition()).isNotNull();
 
         north.stopSite();
+        north.replacementStartOffset = 100;
+        harbor.replacementStartOffset = 200;
         north.coordinator.truncateLog(GROUP, commitsEndOffset);
         stateLog.truncate(stateEndOffset);
         north.commitPosition(GROUP, ORIGIN, 110);
