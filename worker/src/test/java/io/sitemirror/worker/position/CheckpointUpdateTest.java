@@ -12,6 +12,7 @@ import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.Test;
 
 /** Checkpoints that change without a commit. */
+@BothEngines
 class CheckpointUpdateTest extends CommitScenario {
     private static final String TWO_SITES = """
                 sites:
@@ -104,7 +105,7 @@ class CheckpointUpdateTest extends CommitScenario {
         east.leaveGroup(GROUP);
         mesh.advanceSeconds(10);
 
-        assertPositions(300, 300, 300);
+        assertPositions(300, 300, selectAfterDeletion(300));
     }
 
     @Test

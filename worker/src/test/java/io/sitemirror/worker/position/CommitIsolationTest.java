@@ -21,6 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A position depends on its partition of {@code __consumer_offsets}, and on little else. */
+@BothEngines
 class CommitIsolationTest extends CommitScenario {
     @ParameterizedTest
     @ValueSource(strings = {ShardId.STATE_TOPIC, ClampedPosition.TOPIC})

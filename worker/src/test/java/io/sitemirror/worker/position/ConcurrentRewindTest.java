@@ -9,6 +9,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A rewind survives the commit of a consumer at another site that did not start on it. */
+@BothEngines
 class ConcurrentRewindTest extends CommitScenario {
     private static final String NEW_GROUP = "shipping";
 

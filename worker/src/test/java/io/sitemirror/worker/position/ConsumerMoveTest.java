@@ -8,6 +8,7 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.junit.jupiter.api.Test;
 
 /** Moves that overlap, outrun their checkpoints or meet a rewind. */
+@BothEngines
 class ConsumerMoveTest extends PositionScenario {
     @Test
     void otherSitesFollowAfterARollingMove() {

@@ -2,11 +2,11 @@ package io.sitemirror.worker.position;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sitemirror.testing.KnownBug;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** East still lists a silent member when the group has run at Harbor, and is deleted there. */
+@BothEngines
 class DeadMemberDeletionTest extends CommitScenario {
     @BeforeEach
     void joinAtEast() {
@@ -36,6 +36,7 @@ class DeadMemberDeletionTest extends CommitScenario {
     }
 
     @Test
+    @LegacyBehavior(LegacyBehavior.Deletion.LAST_ACTIVE_SITE)
     void memberThatCommitsKeepsItsPositionAtAllSites() {
         runAndDeleteAtHarbor();
         commitAndWait(east, 150);
@@ -45,6 +46,7 @@ class DeadMemberDeletionTest extends CommitScenario {
     }
 
     @Test
+    @LegacyBehavior(LegacyBehavior.Deletion.LAST_ACTIVE_SITE)
     void memberThatOutlastsItsSessionTimeoutKeepsItsPositionAtAllSites() {
         runAndDeleteAtHarbor();
         mesh.advanceSeconds(55);
@@ -62,7 +64,7 @@ class DeadMemberDeletionTest extends CommitScenario {
         east.leaveGroup(GROUP);
         mesh.advanceSeconds(90);
 
-        KnownBug.expectFailure(
+        EngineChoice.expectLegacyFailure(
                 "dead-member-undoes-deletion",
                 "but was: 150L",
                 () -> assertThat(harbor.fetchPosition(GROUP, ORIGIN)).isEqualTo(-1));

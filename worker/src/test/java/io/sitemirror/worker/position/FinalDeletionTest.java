@@ -2,7 +2,6 @@ package io.sitemirror.worker.position;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sitemirror.testing.KnownBug;
 import io.sitemirror.worker.position.query.FailoverReport;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,6 +17,7 @@ class FinalDeletionTest extends CommitScenario {
     /** Harbor knows of the run at North, but not of the one at East. */
     @ParameterizedTest
     @CsvSource({"0, false", "0, true", "1, false", "1, true"})
+    @LegacyBehavior(LegacyBehavior.Deletion.LAST_ACTIVE_SITE)
     void deletionDuringACutIsFinalIfTheGroupRanElsewhereBefore(int siteIndex, boolean takeover) {
         mesh.isolateSite(harbor);
         mesh.advanceSeconds(5);
@@ -32,6 +32,7 @@ class FinalDeletionTest extends CommitScenario {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
+    @LegacyBehavior(LegacyBehavior.Deletion.LAST_ACTIVE_SITE)
     void deletedTrialRunRetiresNoGroupThatMovedBeforeItAndRanAfterIt(boolean takeover) {
         mesh.isolateSite(harbor);
         runConsumer(east, ORIGIN, 200);
@@ -84,8 +85,10 @@ class FinalDeletionTest extends CommitScenario {
         deleteGroup(east);
         mesh.advanceSeconds(10);
 
-        assertPositions(200, 200, 200);
-        assertThat(mesh.sites).map(site -> site.fetchPosition(GROUP, "east")).containsExactly(-1L, 0L, 0L);
+        assertPositions(200, selectAfterDeletion(200), 200);
+        assertThat(mesh.sites)
+                .map(site -> site.fetchPosition(GROUP, "east"))
+                .containsExactly(-1L, selectAfterDeletion(0), 0L);
     }
 
     @Test
@@ -103,6 +106,7 @@ class FinalDeletionTest extends CommitScenario {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
+    @LegacyBehavior(LegacyBehavior.Deletion.LAST_ACTIVE_SITE)
     void deletedOffsetOfATopicThatAnAssignGroupHasNotCommittedSinceItsMoveStaysDeleted(boolean replayed) {
         moveAssignGroupToEast();
         if (replayed) {
@@ -154,6 +158,7 @@ class FinalDeletionTest extends CommitScenario {
     /** Kafka Connect resets one partition of a sink in this way. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
+    @LegacyBehavior(LegacyBehavior.Deletion.LAST_ACTIVE_SITE)
     void deletedOffsetOfOneSubscribedPartitionIsResetAtAllSites(boolean commitsAtEast) {
         moveTwoPartitionsToEast(commitsAtEast);
 
@@ -176,6 +181,7 @@ class FinalDeletionTest extends CommitScenario {
     }
 
     @Test
+    @LegacyBehavior(LegacyBehavior.Deletion.LAST_ACTIVE_SITE)
     void removalOfOneSubscribedPartitionThatMayBeAnExpiryMakesAMoveInexact() {
         moveTwoPartitionsToEast(true);
         mesh.advanceSeconds(180);
@@ -209,13 +215,14 @@ class FinalDeletionTest extends CommitScenario {
         deleteGroup(deletedAtEast ? east : north);
         mesh.advanceSeconds(10);
 
-        assertPositions(300, deletedAtEast ? -1 : 300, 300);
+        assertPositions(deletedAtEast ? 300 : selectAfterDeletion(300), deletedAtEast ? -1 : 300, 300);
         assertThat(mesh.sites)
                 .map(site -> site.fetchPosition(GROUP, "east"))
-                .containsExactly(7L, deletedAtEast ? -1L : 7L, 7L);
+                .containsExactly(deletedAtEast ? 7L : selectAfterDeletion(7), deletedAtEast ? -1L : 7L, 7L);
     }
 
     @Test
+    @LegacyBehavior(LegacyBehavior.Deletion.LAST_ACTIVE_SITE)
     void deletionDuringACutIsFinalAfterRunsThatEndedThreeSecondsApart() {
         mesh.isolateSite(harbor);
         mesh.advanceSeconds(5);
@@ -244,6 +251,7 @@ class FinalDeletionTest extends CommitScenario {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
+    @LegacyBehavior(LegacyBehavior.Deletion.LAST_ACTIVE_SITE)
     void restartAfterADeletionDuringACutResetsNoGroupThatHasMembersElsewhere(boolean restartedThere) {
         runConsumer(harbor, ORIGIN, 150);
         mesh.isolateSite(harbor);
@@ -291,7 +299,7 @@ class FinalDeletionTest extends CommitScenario {
         }
         mesh.advanceSeconds(20);
 
-        assertPositions(950, 950, 950);
+        assertPositions(950, keepsRunning ? 950 : selectAfterDeletion(950), 950);
     }
 
     @ParameterizedTest
@@ -308,7 +316,7 @@ class FinalDeletionTest extends CommitScenario {
         deleteGroup(east);
         mesh.advanceSeconds(10);
 
-        KnownBug.expectFailure(
+        EngineChoice.expectLegacyFailure(
                 "deletion-undone-at-link-return",
                 "but was: 900L",
                 () -> assertThat(east.fetchPosition(GROUP, ORIGIN)).isEqualTo(-1));

@@ -65,7 +65,7 @@ class GroupDeletionTest extends CommitScenario {
 
         mesh.restoreAll();
         mesh.advanceSeconds(15);
-        assertPositions(500, -1, 900);
+        assertPositions(EngineChoice.select(LegacyBehavior.Deletion.LAST_ACTIVE_SITE, 500, 900), -1, 900);
     }
 
     @ParameterizedTest
@@ -89,6 +89,7 @@ class GroupDeletionTest extends CommitScenario {
 
     @ParameterizedTest
     @CsvSource({"900, 200", "110, 600"})
+    @LegacyBehavior(LegacyBehavior.Deletion.LAST_ACTIVE_SITE)
     void deletedTrialRunAtACutOffSiteMovesNoGroupThatRanMeanwhile(long trialPosition, long position) {
         mesh.isolateSite(harbor);
         runConsumer(harbor, ORIGIN, trialPosition);
@@ -103,6 +104,7 @@ class GroupDeletionTest extends CommitScenario {
 
     @ParameterizedTest
     @ValueSource(longs = {110, 900})
+    @LegacyBehavior(LegacyBehavior.Deletion.LAST_ACTIVE_SITE)
     void deletedTrialRunAtACutOffSiteMovesNoOffsetAfterATakeover(long trialPosition) {
         mesh.isolateSite(harbor);
         runConsumer(harbor, ORIGIN, trialPosition);
@@ -159,7 +161,7 @@ class GroupDeletionTest extends CommitScenario {
         mesh.restoreAll();
         mesh.advanceSeconds(15);
 
-        assertPositions(900, 900, 900);
+        assertPositions(selectAfterDeletion(900), 900, 900);
     }
 
     @ParameterizedTest
@@ -221,6 +223,7 @@ class GroupDeletionTest extends CommitScenario {
     }
 
     @Test
+    @LegacyBehavior(LegacyBehavior.Deletion.LAST_ACTIVE_SITE)
     void idlePartitionOfAnAssignGroupOutlivesItsExpiryAtTheFormerSite() {
         east.commitPosition(GROUP, "east", 7);
         mesh.advanceSeconds(12);
@@ -358,6 +361,7 @@ class GroupDeletionTest extends CommitScenario {
     }
 
     @Test
+    @LegacyBehavior(LegacyBehavior.Deletion.LAST_ACTIVE_SITE)
     void remainingTranslationsGetSeedsThatUndoNoDeletion() {
         deleteGroup(north);
         mesh.sites.forEach(site -> site.setPartitionCount(2));

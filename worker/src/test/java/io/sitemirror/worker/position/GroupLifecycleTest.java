@@ -24,6 +24,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Expiry, deletion, resets and repeated moves, in which no inference may replace an application's commit. */
+@BothEngines
 class GroupLifecycleTest extends CommitScenario {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -40,7 +41,7 @@ class GroupLifecycleTest extends CommitScenario {
         east.leaveGroup(GROUP);
         mesh.advanceSeconds(10);
 
-        assertPositions(200, 200, 200);
+        assertPositions(selectAfterDeletion(200), 200, 200);
     }
 
     @ParameterizedTest

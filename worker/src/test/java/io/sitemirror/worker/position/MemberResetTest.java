@@ -19,6 +19,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** KafkaJS resets a stopped group by joining it with one plain topic, and commits -1 for the log end. */
+@BothEngines
 class MemberResetTest extends CommitScenario {
     /** The state machine takes the plain topic of a reset for the group's subscription. */
     private final State stateAfterReset =

@@ -8,6 +8,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 
 /** Histories in which a group skips or repeats records. Each test asserts the correct result, and is expected to fail. */
+@BothEngines
 class OpenPositionBugsTest extends CommitScenario {
     private static final String AMBIGUOUS = "ambiguous-histories";
 

@@ -9,6 +9,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 
 /** Histories in which a missing seed or an undone deletion lets a group skip records. Each test is expected to fail. */
+@BothEngines
 class OpenSeedBugsTest extends CommitScenario {
     @Test
     void unrelatedIdleTopicOfACompactedSubscriptionIsSeeded() {

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Open bugs that {@link PositionSimulation} has found around takeovers and deleted copies, as scripted histories. */
+@BothEngines
 class OpenTakeoverBugsTest {
     private static final String SLUG = "rare-position-histories";
     private static final String GROUP = "billing";

@@ -8,6 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Offsets that a group coordinator expires, at the source or at a target. */
+@BothEngines
 class PositionExpiryTest extends PositionScenario {
     @Test
     void rewritesAnExpiredTranslationWhileTheSourceIsDark() {
@@ -65,6 +66,7 @@ class PositionExpiryTest extends PositionScenario {
     }
 
     @Test
+    @LegacyBehavior(LegacyBehavior.Deletion.LAST_ACTIVE_SITE)
     void idlePositionOfAMovedGroupOutlivesItsExpiryAtTheFirstSite() {
         east.joinGroup(GROUP, List.of(ORIGIN));
         removeAndWait(north);

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
  * copies stall. No site may commit an offset for it beyond a record that it has not read. Only the state machine has
  * history IDs.
  */
+@BothEngines
 class RestoredOriginSimulationTest {
     private static final String GROUP = "billing";
     private static final OriginPartition PARTITION = new OriginPartition("north", "orders", 0);

@@ -1,10 +1,9 @@
 package io.sitemirror.worker.position;
 
-import io.sitemirror.worker.history.HistoryEntry;
-import io.sitemirror.worker.history.HistoryPosition;
-
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.history.HistoryEntry;
+import io.sitemirror.worker.history.HistoryPosition;
 import io.sitemirror.worker.kafka.group.GroupRecord;
 import io.sitemirror.worker.offsetsync.ConvertedCommit;
 import io.sitemirror.worker.offsetsync.LocalPosition;
@@ -104,7 +103,12 @@ final class SimulatedSite extends AbstractSite {
         }
 
         @Override
-        public @Nullable LocalPosition translatePosition(TopicPartition partition, HistoryPosition position, @Nullable List<OriginGap> gaps, long groupOffset, long readEndOffset) {
+        public @Nullable LocalPosition translatePosition(
+                TopicPartition partition,
+                HistoryPosition position,
+                @Nullable List<OriginGap> gaps,
+                long groupOffset,
+                long readEndOffset) {
             String origin = getOrigin(partition);
             boolean lost = position.historyId() == FIRST_HISTORY_ID && position.offset() > replacementStartOffset;
             return lost && getEndOffset(origin) >= replacementStartOffset

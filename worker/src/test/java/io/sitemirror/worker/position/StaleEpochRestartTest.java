@@ -3,7 +3,6 @@ package io.sitemirror.worker.position;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginPartition;
-import io.sitemirror.testing.KnownBug;
 import io.sitemirror.worker.kafka.group.GroupRecord;
 import java.time.Duration;
 import java.util.Optional;
@@ -14,6 +13,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A client keeps committing leader epoch 0, as Sarama does. The workers run the production translator. */
+@BothEngines
 class StaleEpochRestartTest {
     private static final String GROUP = "billing";
     private static final OriginPartition PARTITION = new OriginPartition("north", "orders", 0);
@@ -68,7 +68,8 @@ class StaleEpochRestartTest {
         site.findLog(PARTITION).log.electLeader();
         mesh.advanceSeconds(2);
 
-        KnownBug.expectFailure("stale-epoch-after-restart", "but was", () -> commitAndAssertTranslation(site));
+        EngineChoice.expectLegacyFailure(
+                "stale-epoch-after-restart", "but was", () -> commitAndAssertTranslation(site));
     }
 
     /** The tail is written after the last sample, and its replacement has timestamps before the commit. */

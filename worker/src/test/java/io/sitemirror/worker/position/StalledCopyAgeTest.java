@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.ClampedPosition;
 import io.sitemirror.client.OriginPartition;
-import io.sitemirror.testing.KnownBug;
 import java.time.Duration;
 import java.util.Optional;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -122,7 +121,7 @@ class StalledCopyAgeTest {
         NumberedLog copy = east.findLog(PARTITION);
         int index =
                 copy.toIndex(east.coordinator.fetchOffset(GROUP, copy.partition).offset());
-        KnownBug.expectFailure(
+        EngineChoice.expectLegacyFailure(
                 "position-waits-below-copy-end",
                 "record index",
                 () -> assertThat(index).as("record index").isEqualTo(copy.getEndIndex()));
