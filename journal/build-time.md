@@ -129,3 +129,13 @@ the expectation to 90 afterwards. This is inferred from the history, not reprodu
 
 With `5406b58`, one short demo on two shared cores, at a load average of about 50 on 32 vCPUs, passed with 7.5 s. North's workers had their assignment 3 s after
 its broker had started, and their data shards 3.5 s later. The failure was not reproduced, and nothing was changed for it.
+
+## More test JVMs on many cores
+
+`.ci/run` took 22 minutes on 32 vCPUs at `023d4171`, because nearly all tests ran one after the other. Unit tests now get one JVM per five cores, and the tests with testbeds of their own one per ten.
+With 16 or more cores, `.ci/run` also gives the worker's integration tests four JVMs, and Maven the optimizing compiler. `5c28953c`, which has more tests, passed in 13:01 beside other work, at a load average of 35 to 97.
+
+| Change | Gain by itself, in single runs beside other work |
+|---|---|
+| C2 and the parallel collector in Maven's JVM, on seven cores | Static checks and packaging from 184 to 108 s. On two cores they gained nothing. |
+| The others | Not measured separately |
