@@ -115,6 +115,11 @@ The core is therefore not yet "no worse than today". The seeds depend on the res
 | 1881, 2182, 2806 | Repeats, or a reported age that is too low | Not traced |
 | 928, 2638 | `failover` exits with 1 | Not traced |
 
+**At 2db4d544, 54 of 874 position tests fail with this core**, against 188 of 811 in its first run. The 874 include the core's unit tests.
+35 expect the old rules for deletion and expiry, 7 use a restored origin without history IDs, and 5 expect a bug that no longer shows.
+The others include `InexactRunTest` (a commit beyond the log end stays), `RaisedStartTest` (one more repeated record), `SlowImportTest`
+(9.8 s instead of 9), `StalledCopyAgeTest` and `AmbiguousRewindTest` (a missing report).
+
 `CoreSimulationTest` runs moves, rewinds and deletions under takeovers, cuts, stalled stores and outdated messages, with and without the fast
 path, and compares the states. `ProgressTest` compares the gap rules with every set of six records.
 
