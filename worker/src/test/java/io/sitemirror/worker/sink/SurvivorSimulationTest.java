@@ -1,5 +1,12 @@
 package io.sitemirror.worker.sink;
 
+import io.sitemirror.testing.KnownBug;
+import java.util.EnumSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -23,6 +30,7 @@ class SurvivorSimulationTest {
     private static final int PARTITION_COUNT = 2;
     private static final int EPISODE_COUNT = 3;
     private static final long CONVERGENCE_TIMEOUT_MS = 90_000;
+    private static final long OPEN_MISS_TIMEOUT_MS = 20_000;
     private static final boolean TRACE = Boolean.getBoolean("simulation.trace");
     private static final List<Outcome> OUTCOMES = List.of(Outcome.values());
 
@@ -36,13 +44,33 @@ class SurvivorSimulationTest {
         EMPTY
     }
 
+    /** The triggers after which P8 is known to be missed. docs/known-issues.md lists them. P2 and P3 are still required. */
+    private enum OpenMiss {
+        PEER_UNREACHABLE,
+        PEER_COMPACTED,
+        PEER_TRIMMED,
+        LAST_RECORD_COMPACTED,
+        EPOCH_START_COMPACTED,
+        COPY_NOT_STARTED,
+        SECOND_TAIL_AFTER_RESTORE,
+        ORIGIN_UNVERIFIED
+    }
+
     @Test
     void survivorsConvergeExactlyOnceAndInOrder() {
+        Map<OpenMiss, Integer> seedCounts = new ConcurrentSkipListMap<>();
+        AtomicInteger missedSeedCount = new AtomicInteger();
         Seeds.runAll(200, seed -> {
             try (Run run = new Run(new Random(new Random(seed).nextLong()))) {
                 run.runEpisodes();
+                run.observedMisses.forEach(miss -> seedCounts.merge(miss, 1, Integer::sum));
+                missedSeedCount.addAndGet(run.observedMisses.isEmpty() ? 0 : 1);
             }
         });
+        System.out.printf("%s seeds missed P8; by trigger: %s%n", missedSeedCount, seedCounts);
+        if (System.getProperty("simulation.seedCount") == null) {
+            KnownBug.expectFailure("records-only-at-a-peer", "seeds that missed P8", () -> assertThat(seedCounts).as("seeds that missed P8").isEmpty());
+        }
     }
 
     @Test
@@ -74,8 +102,11 @@ class SurvivorSimulationTest {
         private boolean hasTrimmed;
         private boolean hasRestored;
 
-        /** Whether the episode has a fault after which a copy cannot get the records that only its peer holds. */
-        private boolean fillPrevented;
+        /** The open misses of P8 whose triggers the episode has. */
+        private final Set<OpenMiss> triggeredMisses = EnumSet.noneOf(OpenMiss.class);
+
+        /** Those of all episodes in which a copy did lack a record of its peer. */
+        private final Set<OpenMiss> observedMisses = EnumSet.noneOf(OpenMiss.class);
 
         Run(Random random) {
             this.random = random;
@@ -102,11 +133,8 @@ class SurvivorSimulationTest {
                 delaysRequests = random.nextInt(3) == 0;
                 createLag();
                 Outcome outcome = OUTCOMES.get(random.nextInt(OUTCOMES.size()));
-                // A copy that has never started does not ask for former topics, so that deleting it removes their
-                // records.
-                fillPrevented |= outcome == Outcome.RECREATED && startedLate;
-                // After a restore, leader epochs cannot tell a second lost tail from the one that a copy holds.
-                fillPrevented |= hasRestored && (outcome == Outcome.LOST_TAIL || outcome == Outcome.RESTORED);
+triggerMissIf(OpenMiss.COPY_NOT_STARTED, outcome == Outcome.RECREATED && startedLate);
+triggerMissIf(OpenMiss.SECOND_TAIL_AFTER_RESTORE, hasRestored && (outcome == Outcome.LOST_TAIL || outcome == Outcome.RESTORED));
                 hasRestored |= outcome == Outcome.RESTORED;
                 trace("origin is dark, and will be " + outcome);
                 sites.isolate(sites.north);
@@ -130,17 +158,17 @@ class SurvivorSimulationTest {
                     // Only the origin reports a divergence, so both copies must learn of it before the next outage.
                     sites.advanceMillis(5_000);
                 }
-                if (fillPrevented || outcome == Outcome.EMPTY || outcome == Outcome.RESTORED) {
+                if (!triggeredMisses.isEmpty() || outcome == Outcome.EMPTY || outcome == Outcome.RESTORED) {
                     // A record that both copies hold gives the next episode a common end.
                     partitions.forEach(partition -> partition.appendRecords(1));
                     closesEpisode = true;
                     waitForConvergence(true);
                     closesEpisode = false;
                 }
-                if (fillPrevented) {
+                if (!triggeredMisses.isEmpty()) {
                     Arrays.setAll(
                             firstSharedNumbers, index -> partitions.get(index).getRecordCount());
-                    fillPrevented = false;
+                    triggeredMisses.clear();
                 }
             }
         }
@@ -161,7 +189,7 @@ class SurvivorSimulationTest {
             if (random.nextInt(6) == 0) {
                 trace("the survivors are cut from each other");
                 sites.cut(sites.east, sites.harbor);
-                fillPrevented |= outcome != Outcome.INTACT && outcome != Outcome.STAYS_DARK;
+                triggerMissIf(OpenMiss.PEER_UNREACHABLE, outcome != Outcome.INTACT && outcome != Outcome.STAYS_DARK);
             }
             if (outcome == Outcome.RECREATED) {
                 sites.createOriginTopic();
@@ -189,8 +217,7 @@ class SurvivorSimulationTest {
             trace("offset " + offset + " of " + partition.getOriginLog().getEndOffset());
             if (outcome == Outcome.LOST_TAIL || outcome == Outcome.RESTORED) {
                 hasLostTail = true;
-                // A copy that passes the start of an epoch without a record has nothing of it to compare with its peer.
-                fillPrevented |= partition.hasCompactedEpochStart();
+triggerMissIf(OpenMiss.EPOCH_START_COMPACTED, partition.hasCompactedEpochStart());
                 partition.loseTail(offset, outcome == Outcome.RESTORED);
             } else {
                 partition.getOriginLog().electLeader();
@@ -261,7 +288,7 @@ class SurvivorSimulationTest {
                     if (compacted && random.nextBoolean()) {
                         trace("copy at " + site.name + " is compacted");
                         hasCompacted = true;
-                        fillPrevented = true;
+                        triggeredMisses.add(OpenMiss.PEER_COMPACTED);
                         partition.compactCopy(site);
                     }
                 }
@@ -271,11 +298,17 @@ class SurvivorSimulationTest {
                     if (endOffset > 300 && !hasLostTail && random.nextInt(4) == 0) {
                         trace("copy at " + site.name + " is trimmed");
                         hasTrimmed = true;
-                        fillPrevented = true;
+                        triggeredMisses.add(OpenMiss.PEER_TRIMMED);
                         partition.trimCopy(site, random.nextLong(endOffset - 200));
                     }
                 }
                 default -> {}
+            }
+        }
+
+        private void triggerMissIf(OpenMiss miss, boolean triggered) {
+            if (triggered) {
+                triggeredMisses.add(miss);
             }
         }
 
@@ -288,30 +321,33 @@ class SurvivorSimulationTest {
             int equalCount = 0;
             for (long waitedMs = 0; waitedMs < CONVERGENCE_TIMEOUT_MS && equalCount < 3; waitedMs += 1_000) {
                 sites.advanceMillis(1_000);
-                equalCount = findMissingRecords(originServes) == null ? equalCount + 1 : 0;
+                equalCount = findMissingRecords(originServes, waitedMs < OPEN_MISS_TIMEOUT_MS) == null ? equalCount + 1 : 0;
             }
             checkCopies();
-            assertThat(findMissingRecords(originServes)).isNull();
+            assertThat(findMissingRecords(originServes, false)).isNull();
+if (findMissingRecords(originServes, true) != null) {
+observedMisses.addAll(triggeredMisses);
+}
             if (!sites.network.areSitesConnected("east", "harbor")) {
                 sites.heal(sites.east, sites.harbor);
                 sites.advanceMillis(500);
             }
         }
 
-        /** Checks P8, and returns a description of the first violation or null. */
-        private @Nullable String findMissingRecords(boolean originServes) {
+        /** Checks P8, and returns a description of the first violation or null. Only a {@code strict} check counts open misses. */
+        private @Nullable String findMissingRecords(boolean originServes, boolean strict) {
             // Compaction or retention has removed the records that could show a restore, which a copy reports.
             boolean unverified = hasCompacted
                     && hasLostTail
                     && survivors.stream()
                             .anyMatch(site -> site.getProblemKinds().contains(PartitionProblems.ORIGIN_UNVERIFIED));
-            fillPrevented |= unverified;
+            triggerMissIf(OpenMiss.ORIGIN_UNVERIFIED, unverified);
             for (int index = 0; index < PARTITION_COUNT; index++) {
                 OriginHistoryModel partition = partitions.get(index);
-                fillPrevented |= partition.lacksCompactedLastRecord(sites.east, sites.harbor)
-                        || partition.lacksCompactedLastRecord(sites.harbor, sites.east);
+                triggerMissIf(OpenMiss.LAST_RECORD_COMPACTED, partition.lacksCompactedLastRecord(sites.east, sites.harbor)
+                        || partition.lacksCompactedLastRecord(sites.harbor, sites.east));
                 BitSet expectedNumbers = new BitSet();
-                if (!fillPrevented) {
+                if (strict || triggeredMisses.isEmpty()) {
                     survivors.forEach(site -> partition.getCopiedNumbers(site).forEach(expectedNumbers::set));
                     expectedNumbers.clear(0, firstSharedNumbers[index]);
                     partition.getCompactedNumbers().forEach(expectedNumbers::clear);
