@@ -40,7 +40,50 @@ was rejected: it carries ACLs, and a certificate proves only the last hop.
 - An empty copy should also get former topics from its peer. Then two sites whose copies are deleted one after the other refill each other, and a recreated topic's old records can never be removed.
 - Serving whatever the origin lacks is harmless. A peer that has missed a tombstone would return the deleted key to a rebuilt copy, so merely compacted records are not served at a new epoch.
 
-## Open
+## Checkpoints around one dead path
 
-docs/peer-copies.md lists the limits. The simulation exempts each from its convergence check (`fillPrevented`), but not from its check for repeats and gaps.
-Most follow from the rule that only the origin reports a loss or divergence, or from the rule that a hole in the peer's copy ends the stream.
+| Relay | Result |
+|---|---|
+| None | `chaos --kinds cut-path`: oldest checkpoint 16.5 s, as long as the cut |
+| Every checkpoint | 3 of 1,000 seeds of `DeletionSimulationTest` failed, and an earlier variant skipped records. The merge of a new version depends on its route. |
+| Only groups without a new version at the relaying site | No failure, but a takeover there makes every version new |
+| The target accepts only its known version | P5 was missed in each of three cuts with worker kills (18.3 s). All 198 refused rows were a later run of the same lineage. |
+| It also accepts such a run, as an advance of the known one | 9.1 s with the same seed. Kept. |
+
+The relay starts 7.5 s after the cut, so the margin to 10 s is small. The union merge of `position.shell` relays every checkpoint, and makes this code obsolete.
+
+## Seeds
+
+Seeds 0 to 99,999 ran with the code of `6aecd688`, and 43 failed.
+
+| Seeds | Failure |
+|---|---|
+| 54057, 79354, 98167 | P2: a record was skipped |
+| 60065 | P2: a record was repeated |
+| 39 others | P8 was missed without a trigger of `OpenMiss`. They were not examined one by one. In earlier samples, the causes were a former owner's delayed batch, a reused leader epoch, and a peer that did not answer. |
+
+In 3,000 seeds, 331 missed P8 after a trigger of `OpenMiss`. A seed counts for each trigger of the episode in which it missed.
+
+| Trigger | Seeds |
+|---|---|
+| `PEER_COMPACTED` | 175 |
+| `PEER_UNREACHABLE` | 169 |
+| `EPOCH_START_COMPACTED` | 47 |
+| `ORIGIN_UNVERIFIED` | 45 |
+| `COPY_NOT_STARTED` | 23 |
+| `SECOND_TAIL_AFTER_RESTORE` | 19 |
+| `PEER_TRIMMED` | 15 |
+| `LAST_RECORD_COMPACTED` | 1 |
+
+The simulation avoids three further misses instead of counting them. It lets both copies learn of a divergence before the next outage, gives them a common record after a restore, and lets delayed broker requests
+arrive before the origin returns. It permits repeats once a tail was lost and records were removed, and then also skips at a site that reports `origin_unverified`; both limits are older.
+
+## Next steps
+
+1. The skips and the repeat after a restore. In seed 54057, North is restored to offset 33, the first `Divergence` has a `retainedEnd` of 370, and the resolver continues there without a last record. No peer's stream is involved.
+2. Let an operator declare a site lost. A peer may then resolve a start, pass its holes, and relay its losses and segment starts. That closes three rows of the known issues, and lets a new site get a removed origin's topics.
+   It needs sink shards for an origin that is not configured, or a setting that keeps the site in the file.
+3. Send history IDs with a peer's records. They would replace the minimum leader epoch and the comparison of a last record that the peer has trimmed, and spare the question at a clean election.
+4. `status` shows the relayed checkpoints of a dead path as stale, and the assignment of the far site is not relayed.
+5. `CopyRequests.getMap` casts the recorder's map. `offsetsync` should expose the segments through an interface.
+6. The cost of the question at each leader epoch was not measured at 3,000 partitions. The peer reads up to 1 MiB per question.

@@ -1,22 +1,21 @@
 package io.sitemirror.worker.sink;
 
-import io.sitemirror.testing.KnownBug;
-import java.util.EnumSet;
-import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.atomic.AtomicInteger;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sitemirror.testing.KnownBug;
 import io.sitemirror.worker.sink.status.PartitionProblems;
 import io.sitemirror.worker.testing.Seeds;
 import io.sitemirror.worker.testing.TestConfigs;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -69,7 +68,10 @@ class SurvivorSimulationTest {
         });
         System.out.printf("%s seeds missed P8; by trigger: %s%n", missedSeedCount, seedCounts);
         if (System.getProperty("simulation.seedCount") == null) {
-            KnownBug.expectFailure("records-only-at-a-peer", "seeds that missed P8", () -> assertThat(seedCounts).as("seeds that missed P8").isEmpty());
+            KnownBug.expectFailure(
+                    "records-only-at-another-target",
+                    "seeds that missed P8",
+                    () -> assertThat(seedCounts).as("seeds that missed P8").isEmpty());
         }
     }
 
@@ -133,8 +135,10 @@ class SurvivorSimulationTest {
                 delaysRequests = random.nextInt(3) == 0;
                 createLag();
                 Outcome outcome = OUTCOMES.get(random.nextInt(OUTCOMES.size()));
-triggerMissIf(OpenMiss.COPY_NOT_STARTED, outcome == Outcome.RECREATED && startedLate);
-triggerMissIf(OpenMiss.SECOND_TAIL_AFTER_RESTORE, hasRestored && (outcome == Outcome.LOST_TAIL || outcome == Outcome.RESTORED));
+                triggerMissIf(OpenMiss.COPY_NOT_STARTED, outcome == Outcome.RECREATED && startedLate);
+                triggerMissIf(
+                        OpenMiss.SECOND_TAIL_AFTER_RESTORE,
+                        hasRestored && (outcome == Outcome.LOST_TAIL || outcome == Outcome.RESTORED));
                 hasRestored |= outcome == Outcome.RESTORED;
                 trace("origin is dark, and will be " + outcome);
                 sites.isolate(sites.north);
@@ -217,7 +221,7 @@ triggerMissIf(OpenMiss.SECOND_TAIL_AFTER_RESTORE, hasRestored && (outcome == Out
             trace("offset " + offset + " of " + partition.getOriginLog().getEndOffset());
             if (outcome == Outcome.LOST_TAIL || outcome == Outcome.RESTORED) {
                 hasLostTail = true;
-triggerMissIf(OpenMiss.EPOCH_START_COMPACTED, partition.hasCompactedEpochStart());
+                triggerMissIf(OpenMiss.EPOCH_START_COMPACTED, partition.hasCompactedEpochStart());
                 partition.loseTail(offset, outcome == Outcome.RESTORED);
             } else {
                 partition.getOriginLog().electLeader();
@@ -321,13 +325,14 @@ triggerMissIf(OpenMiss.EPOCH_START_COMPACTED, partition.hasCompactedEpochStart()
             int equalCount = 0;
             for (long waitedMs = 0; waitedMs < CONVERGENCE_TIMEOUT_MS && equalCount < 3; waitedMs += 1_000) {
                 sites.advanceMillis(1_000);
-                equalCount = findMissingRecords(originServes, waitedMs < OPEN_MISS_TIMEOUT_MS) == null ? equalCount + 1 : 0;
+                equalCount =
+                        findMissingRecords(originServes, waitedMs < OPEN_MISS_TIMEOUT_MS) == null ? equalCount + 1 : 0;
             }
             checkCopies();
             assertThat(findMissingRecords(originServes, false)).isNull();
-if (findMissingRecords(originServes, true) != null) {
-observedMisses.addAll(triggeredMisses);
-}
+            if (findMissingRecords(originServes, true) != null) {
+                observedMisses.addAll(triggeredMisses);
+            }
             if (!sites.network.areSitesConnected("east", "harbor")) {
                 sites.heal(sites.east, sites.harbor);
                 sites.advanceMillis(500);
@@ -344,8 +349,10 @@ observedMisses.addAll(triggeredMisses);
             triggerMissIf(OpenMiss.ORIGIN_UNVERIFIED, unverified);
             for (int index = 0; index < PARTITION_COUNT; index++) {
                 OriginHistoryModel partition = partitions.get(index);
-                triggerMissIf(OpenMiss.LAST_RECORD_COMPACTED, partition.lacksCompactedLastRecord(sites.east, sites.harbor)
-                        || partition.lacksCompactedLastRecord(sites.harbor, sites.east));
+                triggerMissIf(
+                        OpenMiss.LAST_RECORD_COMPACTED,
+                        partition.lacksCompactedLastRecord(sites.east, sites.harbor)
+                                || partition.lacksCompactedLastRecord(sites.harbor, sites.east));
                 BitSet expectedNumbers = new BitSet();
                 if (strict || triggeredMisses.isEmpty()) {
                     survivors.forEach(site -> partition.getCopiedNumbers(site).forEach(expectedNumbers::set));
