@@ -30,12 +30,24 @@
 
 `-Dsimulation.engine=legacy|machine|mixed` selects the engine of simulated workers. `mixed` chooses per process, as in a rolling upgrade with rollbacks. Without the property, classes with `@BothEngines` run on both, and the others on the legacy engine.
 
-| Check | Legacy engine | State machine | Mixed |
-|---|---|---|---|
-| `PositionSimulation`, failing seeds of 1 to 2,000 | 4 | 20 | 11 |
-| Of those, seeds that skip a record | 0 | 0 | 0 |
+Of 823 scenario tests on the state machine, 784 pass, 25 are skipped by `@LegacyBehavior`, and 14 fail. A skipped parameterized method counts once. 50 classes have `@BothEngines`.
 
-A private build with `MachineEngine.Factory` passed 36 of 37 failover integration tests on real brokers. Step 2 names the other.
+| Failing on the state machine | Result |
+|---|---|
+| `UnclampedPositionTest.commitThatOvertakesTheDivergence…`, 2 cases | **A site stays at 120 instead of 100, a possible skip.** The scenario has no history IDs (step 5). |
+| `BriefRunDeletionTest`; `DeletionSimulationTest`, 6 of 20 seeds | They expect final deletions. The seeds are not traced, so a skip is not excluded. |
+| `GroupDeletionTest.lastPositionInARecreatedTopic…`, 3 cases | The origin gets a position in the recreated topic. The scripted translator ignores topic IDs; `OriginTranslator` would return offset 0. |
+| `GroupDeletionTest.expiryOfOneIdlePartition…` | The expiry lowers the other sites to 0 |
+| `InexactRunTest`, 1 case | East gets 900 instead of 110. Not traced. |
+| `StateLossTest.restoredOriginRegainsItsLaterCommit` | The origin stays at 200 instead of 900 |
+| `RaisedStartTest.thirdSiteKeepsTheRecords…` | 38 instead of 39. Not traced. |
+| `StalledCopyAgeTest.commitOfALaterLeaderEpochIsReflected` | The reported age is too low for a position below the copy's end |
+| `SlowImportTest`, 1 case | An age of 9.8 s against a limit of 9 s |
+| `AmbiguousRewindTest.lastCommitThatIsNotConvertedYet…` | No `position_rewound` |
+
+Of `PositionSimulation`'s seeds 1 to 2,000, the legacy engine fails 4 and the state machine 7, of which two violate `REWIND_KEPT`. Mixed sites failed 11 in a complete run before the last change of the core, and 8 in an incomplete run after it, mostly with false conflicts. None skipped a record. [position-core.md](position-core.md) has the causes.
+
+An earlier private build with `MachineEngine.Factory` passed 36 of 37 failover integration tests on real brokers. Step 2 names the other.
 
 A test differs between the engines only through `@LegacyBehavior`, `EngineChoice.select` or `EngineChoice.expectLegacyFailure`. The last marks a known bug that the state machine does not have. The first two name the omitted rule:
 
