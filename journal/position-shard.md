@@ -45,7 +45,7 @@ Of 823 scenario tests on the state machine, 784 pass, 25 are skipped by `@Legacy
 | `SlowImportTest`, 1 case | An age of 9.8 s against a limit of 9 s |
 | `AmbiguousRewindTest.lastCommitThatIsNotConvertedYet…` | No `position_rewound` |
 
-Of `PositionSimulation`'s seeds 1 to 2,000, the legacy engine fails 4 and the state machine 7, of which two violate `REWIND_KEPT`. Mixed sites failed 11 in a complete run before the last change of the core, and 8 in an incomplete run after it, mostly with false conflicts. None skipped a record. [position-core.md](position-core.md) has the causes.
+Of `PositionSimulation`'s seeds 1 to 2,000, the legacy engine fails 4 and the state machine 7, of which two violate `REWIND_KEPT`. Mixed sites failed 11 in a complete run before the last change of the core, and 9 in an incomplete run after it: six with false conflicts, and seed 1992 with `REWIND_KEPT`. None skipped a record. [position-core.md](position-core.md) has the causes.
 
 An earlier private build with `MachineEngine.Factory` passed 36 of 37 failover integration tests on real brokers. Step 2 names the other.
 
