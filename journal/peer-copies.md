@@ -39,6 +39,8 @@ was rejected: it carries ACLs, and a certificate proves only the last hop.
 
 - An empty copy should also get former topics from its peer. Then two sites whose copies are deleted one after the other refill each other, and a recreated topic's old records can never be removed.
 - Serving whatever the origin lacks is harmless. A peer that has missed a tombstone would return the deleted key to a rebuilt copy, so merely compacted records are not served at a new epoch.
+- A connected peer answers within 15 s. Its answer queues behind the records of other partitions: at 3 Mbit/s, 29 of 40 partitions of a recreated topic timed out, and lacked 600 records each for good.
+  The simulation had too few partitions to show it. Only the peer's own report of a stall, or a missing connection, now counts towards the timeout.
 
 ## Checkpoints around one dead path
 
@@ -58,7 +60,8 @@ Seeds 0 to 99,999 ran with the code of `6aecd688`, and 43 failed.
 
 | Seeds | Failure |
 |---|---|
-| 54057, 79354, 98167 | P2: a record was skipped |
+| 54057, 98167 | P2: a record was skipped |
+| 79354 | P2: a record was skipped. After a restore, Harbor rewound to a position without a last record, and accepted a peer's stream there before the origin had validated that position. |
 | 60065 | P2: a record was repeated |
 | 39 others | P8 was missed without a trigger of `OpenMiss`. They were not examined one by one. In earlier samples, the causes were a former owner's delayed batch, a reused leader epoch, and a peer that did not answer. |
 

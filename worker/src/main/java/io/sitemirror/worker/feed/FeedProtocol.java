@@ -37,6 +37,9 @@ public final class FeedProtocol {
     static final int FLAG_SPLIT = 0x40;
     static final int FLAG_MORE_FRAMES = 0x80;
 
+    /** The time that each entry of a heartbeat's {@code stalled_stream_ids} stands for. */
+    public static final long STALL_INTERVAL_NANOS = 5_000_000_000L;
+
     // Integers are base-32 digits in ASCII. Bytes outside the alphabet of text records would enlarge zstd's Huffman
     // code.
     static final int DIGIT_BITS = 5;

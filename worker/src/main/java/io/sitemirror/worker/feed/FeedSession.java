@@ -36,6 +36,7 @@ final class FeedSession implements PayloadReader.Handler {
     private long lastSubscribedStreamId;
     private boolean requestScheduled;
     private boolean lacksCopySupport;
+    private boolean hasReceivedFrame;
     private boolean closed;
 
     FeedSession(
@@ -58,6 +59,10 @@ final class FeedSession implements PayloadReader.Handler {
     /** Returns whether a heartbeat has shown that the server ignores subscriptions to copies. */
     boolean lacksCopySupport() {
         return lacksCopySupport;
+    }
+
+    boolean hasReceivedFrame() {
+        return hasReceivedFrame;
     }
 
     void addStream(InboundStream stream) {
@@ -85,6 +90,7 @@ final class FeedSession implements PayloadReader.Handler {
     }
 
     void handleFrame(ByteBuf frame) throws IOException {
+        hasReceivedFrame = true;
         ByteBuffer payload = decoder.decodeFrame(frame);
         if (payload != null) {
             reader.readPayload(payload, this);

@@ -14,11 +14,13 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A subscription to a peer's copy. Once the peer has accepted it, it ends with its connection. */
-final class InboundCopyStream extends InboundStream {
+final class InboundCopyStream extends InboundStream implements CopySubscription {
     private final String peer;
     private final CopyRequest request;
     private final CopyListener listener;
     private final Scheduler scheduler;
+    private long disconnectedSinceNanos;
+    private int stallCount;
     private boolean found;
     private boolean ended;
     private boolean cancelled;
@@ -43,7 +45,20 @@ final class InboundCopyStream extends InboundStream {
         this.request = request;
         this.listener = listener;
         this.scheduler = scheduler;
+        disconnectedSinceNanos = scheduler.getNanoTime();
         setPosition(request.position());
+    }
+
+    @Override
+    public long getUnavailableNanos() {
+        return Math.max(
+                stallCount * FeedProtocol.STALL_INTERVAL_NANOS,
+                isConnected() ? 0 : scheduler.getNanoTime() - disconnectedSinceNanos);
+    }
+
+    @Override
+    void reportStall() {
+        stallCount++;
     }
 
     @Override
@@ -79,6 +94,9 @@ final class InboundCopyStream extends InboundStream {
 
     @Override
     void leaveSession() {
+        if (isConnected()) {
+            disconnectedSinceNanos = scheduler.getNanoTime();
+        }
         super.leaveSession();
         if (found) {
             endStream(CopyListener.End.INTERRUPTED);

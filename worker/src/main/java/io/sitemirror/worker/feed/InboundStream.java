@@ -143,6 +143,11 @@ sealed class InboundStream implements FeedSubscription permits InboundCopyStream
         streamId = newStreamId;
     }
 
+    /** Returns whether the stream is on a connection over which its server has sent something. */
+    boolean isConnected() {
+        return session != null && session.hasReceivedFrame();
+    }
+
     void leaveSession() {
         if (session != null) {
             caughtUpNanos = getCaughtUpNanos();

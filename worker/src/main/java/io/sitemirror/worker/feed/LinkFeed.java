@@ -95,7 +95,7 @@ public final class LinkFeed implements OriginFeed, AutoCloseable {
         return routeStream(stream);
     }
 
-    private InboundStream routeStream(InboundStream stream) {
+    private <T extends InboundStream> T routeStream(T stream) {
         streams.add(stream);
         stream.moveToChannel(router.findChannel(stream));
         return stream;
@@ -133,7 +133,7 @@ public final class LinkFeed implements OriginFeed, AutoCloseable {
         }
 
         @Override
-        public FeedSubscription subscribe(
+        public CopySubscription subscribe(
                 String peer, OriginPartition partition, CopyRequest request, CopyListener listener) {
             return routeStream(
                     new InboundCopyStream(peer, partition, request, listener, scheduler, creditPool, streams::remove));

@@ -21,5 +21,5 @@ public interface PeerFeed {
     void setConnectionListener(Runnable listener);
 
     /** Streams the copy of {@code partition} at {@code peer}. Until the peer answers, the request outlives connections. */
-    FeedSubscription subscribe(String peer, OriginPartition partition, CopyRequest request, CopyListener listener);
+    CopySubscription subscribe(String peer, OriginPartition partition, CopyRequest request, CopyListener listener);
 }

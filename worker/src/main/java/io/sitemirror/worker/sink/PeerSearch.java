@@ -5,10 +5,10 @@ import static java.util.Objects.requireNonNull;
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.worker.feed.CopyListener;
 import io.sitemirror.worker.feed.CopyRequest;
+import io.sitemirror.worker.feed.CopySubscription;
 import io.sitemirror.worker.feed.FeedSubscription;
 import io.sitemirror.worker.feed.PeerFeed;
 import io.sitemirror.worker.feed.RecordBlock;
-import io.sitemirror.worker.runtime.Scheduler;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** Sends requests to a partition's peers, one at a time, until a peer has records for one or all have answered. */
 final class PeerSearch {
     /** Covers a takeover or a broker's failover at the peer. */
-    private static final long ANSWER_TIMEOUT_NANOS = Duration.ofSeconds(15).toNanos();
+    private static final long UNAVAILABLE_TIMEOUT_NANOS = Duration.ofSeconds(15).toNanos();
 
     record Query(String peer, CopyRequest request) {}
 
@@ -36,7 +36,6 @@ final class PeerSearch {
         void onFinished();
     }
 
-    private final Scheduler scheduler;
     private final PeerFeed peers;
     private final OriginPartition origin;
     private final Consumer<Runnable> guard;
@@ -51,7 +50,6 @@ final class PeerSearch {
             List<Query> queries,
             Consumer<Runnable> guard,
             Listener listener) {
-        scheduler = context.scheduler();
         peers = context.peers();
         this.origin = origin;
         this.queries = new ArrayDeque<>(queries);
@@ -59,12 +57,12 @@ final class PeerSearch {
         this.listener = listener;
     }
 
-    /** Starts the search, or gives up on a peer that is unreachable or late. Returns false if no query remains. */
+    /** Starts the search, or gives up on a peer that is unreachable or unable to answer. Returns false if no query remains. */
     boolean advance() {
         if (attempt != null) {
             Query query = attempt.query;
-            boolean late =
-                    !query.request().follow() && scheduler.getNanoTime() - attempt.startNanos > ANSWER_TIMEOUT_NANOS;
+            boolean late = !query.request().follow()
+                    && attempt.subscription.getUnavailableNanos() >= UNAVAILABLE_TIMEOUT_NANOS;
             if (!late && !isUnreachable(query)) {
                 return true;
             }
@@ -95,9 +93,8 @@ final class PeerSearch {
     }
 
     private final class Attempt implements CopyListener {
-        private final long startNanos = scheduler.getNanoTime();
         private final Query query;
-        private final FeedSubscription subscription;
+        private final CopySubscription subscription;
         private @Nullable CopyListener receiver;
 
         Attempt(Query query) {

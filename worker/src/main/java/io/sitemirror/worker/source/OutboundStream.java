@@ -55,8 +55,6 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
 
     private static final Duration INVALID_BATCH_BACKOFF = Duration.ofSeconds(10);
 
-    private static final long STALL_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
-
     private enum State {
         /** The catalog does not export the partition with the requested topic ID. */
         NOT_EXPORTED,
@@ -244,11 +242,10 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
         }
     }
 
-    /** Returns true once per timeout while the stream waits for the origin's broker or catalog. */
+    /** Returns true once per interval while the stream waits for a broker, the catalog, or a copy's writer. */
     boolean takeStallReport(long nowNanos) {
-        if (isCopy()
-                || !(state == State.NOT_EXPORTED || state == State.OPENING || state == State.FETCHING)
-                || nowNanos - STALL_TIMEOUT_NANOS
+        if (!(state == State.NOT_EXPORTED || state == State.OPENING || (state == State.FETCHING && !isCopy()))
+                || nowNanos - FeedProtocol.STALL_INTERVAL_NANOS
                         < Math.max(activityNanos, cursor == null ? Long.MIN_VALUE : cursor.getCaughtUpNanos())) {
             return false;
         }

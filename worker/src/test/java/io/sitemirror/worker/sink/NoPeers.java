@@ -3,7 +3,7 @@ package io.sitemirror.worker.sink;
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.worker.feed.CopyListener;
 import io.sitemirror.worker.feed.CopyRequest;
-import io.sitemirror.worker.feed.FeedSubscription;
+import io.sitemirror.worker.feed.CopySubscription;
 import io.sitemirror.worker.feed.PeerFeed;
 import java.util.List;
 
@@ -28,7 +28,7 @@ final class NoPeers implements PeerFeed {
     public void setConnectionListener(Runnable listener) {}
 
     @Override
-    public FeedSubscription subscribe(
+    public CopySubscription subscribe(
             String peer, OriginPartition partition, CopyRequest request, CopyListener listener) {
         throw new AssertionError("Site " + peer + " is not a peer");
     }

@@ -333,6 +333,42 @@ class PeerCopyTest {
         assertHarborHas(6);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void waitsForAnAnswerThatIsQueuedBehindTheRecordsOfOtherPartitions(boolean recreatesTopic) {
+        try (ThreeSiteFixture slowSites = new ThreeSiteFixture(new Random(1), 40, "delete", true)) {
+            List<OriginHistoryModel> partitions = IntStream.range(0, 40)
+                    .mapToObj(index -> new OriginHistoryModel(slowSites, index))
+                    .toList();
+            partitions.forEach(model -> model.appendRecords(5));
+            slowSites.advanceMillis(5_000);
+            slowSites.isolate(slowSites.harbor);
+            slowSites.advanceMillis(4_000);
+            partitions.forEach(model -> IntStream.range(0, 60).forEach(index -> model.appendRecords(50)));
+            slowSites.advanceMillis(5_000);
+            if (recreatesTopic) {
+                slowSites.createOriginTopic();
+                partitions.forEach(OriginHistoryModel::startNewTopic);
+                slowSites.harbor.receiveTopicList();
+            } else {
+                partitions.forEach(model -> model.loseTail(5, false));
+            }
+            partitions.forEach(model -> model.appendRecords(1));
+            slowSites.network.setRate("east", "harbor", 1_000);
+            slowSites.heal(slowSites.east, slowSites.harbor);
+            slowSites.heal(slowSites.north, slowSites.harbor);
+            slowSites.advanceMillis(60_000);
+            slowSites.network.setRate("east", "harbor", 1_000_000);
+            slowSites.advanceMillis(30_000);
+
+            assertThat(partitions)
+                    .extracting(
+                            model -> model.getCopiedNumbers(slowSites.harbor).size())
+                    .containsOnly(3_006);
+            partitions.forEach(model -> model.checkCopy(slowSites.harbor, false));
+        }
+    }
+
     @Test
     void isNotDelayedByAPeerThatIgnoresSubscriptionsToCopies() {
         sites.east.workers[0].server().close();
