@@ -21,10 +21,10 @@ Two of the three compare the number in a copy's `retention.ms` with its origin's
 
 | Target | Result |
 |---|---|
-| The fill starts within 10 s | Copies of 1,500 records were equal 7.0 s after the link's return |
-| It uses 85% of the budget | **Not measured** |
+| The fill starts within 10 s | 4.9 s at 40 Mbit/s with 60 partitions; 6.4 s with a killed worker at each survivor |
+| It uses 85% of the budget | 96% and 89% in those runs. **Not measured at 400 Mbit/s.** |
 | 100,000 seeds without a violation | **43 fail: three skip a record, one repeats one, and 39 miss P8.** Of 3,000 seeds, **331 more miss P8** after a listed trigger. |
-| An independent test finds no gap | **It found one**, which `ac163ec0` fixes |
+| An independent test finds no gap | **It found one**, which `ac163ec0` fixes. Its shortest case then had no gap; the others did not run again. |
 | P5 with one path cut | 9.1 s for advances; **a start, move or rewind waits for the path** |
 | A client that keeps its first leader epoch is translated exactly | With several replicas; **not with one** |
 | A site under a new name gets a removed origin's records; one crossing of a link | **Not built** |
