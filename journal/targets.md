@@ -13,7 +13,8 @@ The state of the targets since `023d4171`. Bold results miss their target. A fig
 | A copy is no more readable than its origin | Built, with [remainders](../docs/security.md#who-can-read-a-copy). No independent test. |
 | What a successor needs is stored first | **Open** for last records that are deleted before their syncs, and for a fence that never completes |
 | A partly written configuration file exports nothing more | **Open**; [a fix was undone](bug-start-on-truncated-config.md) |
-| `upgrade-test` from `023d4171` | P1 to P7 held at `5a692dff` |
+| `upgrade-test` from `023d4171` | P1 to P7 held at `5a692dff` (transactional) and `bf52e3b9` (compacted) |
+| `chaos` with 24 worker, link and site faults, one broker per site, seed 4105 | P1 to P8 held at `bf52e3b9`. At `3c3c8b54`, **P5 was missed** with 14.6 s in a cut path, which `db834e63` addresses. No run had broker faults, except those of `ChaosIT`. |
 
 Two of the three compare the number in a copy's `retention.ms` with its origin's, which copies no longer take over; neither lost a record. In the third, kafka-python 2.0.2 receives markers, as at `023d4171`.
 

@@ -417,3 +417,19 @@ Defects were seeded into real workers, only for the topics that no stock client 
 | None | Nothing |
 
 Reordered and aborted records, and an open transaction, are seeded only in `FetchCursorTest`.
+
+## Other changes from `023d4171` to `ac163ec0`
+
+Only these were read by someone who did not write them:
+
+| Change | Verdict |
+|---|---|
+| P8 in the checker, `lost-site` and `cut-path` | Only additions |
+| `EventId` ignores the header `sitemirror.gaps` of a copied record | Follows the new format |
+| `TranslationSimulation` | A rename |
+| `PositionSimulation` applies one condition only to sites with the old core | The old core is checked as before |
+| `BacklogThrottleTest` no longer expects the slow ramp | Follows the intended change, and adds a lasting overload |
+| `FlowControlTest` accepts 1,900 records instead of 2,100 | **Weaker.** By its author's runs, it still fails without the tested rule, at 1,700. |
+| The survivor simulation exempts histories from its convergence check | **It narrows P8.** Each exemption is now counted, and listed as a known issue. |
+
+**Not reviewed:** the tests of retention, `verify`, ACLs, `/health`, history IDs and adoptions, and the position scenarios that changed or are skipped for the new core.
