@@ -1,15 +1,12 @@
 package io.sitemirror.worker.preflight;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.sitemirror.worker.config.FlowConfig;
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.config.NamePattern;
-import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.kafka.fetch.RangeReader;
 import io.sitemirror.worker.topic.OriginTopic;
+import io.sitemirror.worker.topic.PrivateTopics;
 import io.sitemirror.worker.topic.TopicNames;
-import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -21,7 +18,6 @@ import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.TopicConfig;
-import org.jspecify.annotations.Nullable;
 
 /** Checks that the patterns select something, and no state of Kafka Connect. */
 final class SelectionCheck {
@@ -78,7 +74,7 @@ final class SelectionCheck {
         Map<TopicPartition, Integer> readCounts = new HashMap<>();
         Set<String> configTopics = new TreeSet<>();
         reader.readRanges(reader.getLogRanges(candidates), (partition, record) -> {
-            if (isConnectConfig(record)) {
+            if (PrivateTopics.isConnectConfig(record)) {
                 configTopics.add(partition.topic());
             }
             return readCounts.merge(partition, 1, Integer::sum) < PROBED_RECORD_COUNT;
@@ -86,9 +82,9 @@ final class SelectionCheck {
         if (!configTopics.isEmpty()) {
             findings.addFailure(
                     "private topics",
-                    "These topics are mirrored, and hold Kafka Connect's configs, which can include passwords: "
+                    "These topics are included, and hold Kafka Connect's configs, which can include passwords: "
                             + Findings.summarizeNames(configTopics) + ".",
-                    "Add them to topics.exclude, and delete their copies.");
+                    "Add them to topics.exclude, and delete any copies. To mirror one, add its exact name to topics.include.");
         }
     }
 
@@ -110,16 +106,5 @@ final class SelectionCheck {
                         "Correct or remove it. A pattern must match the whole name, so end a prefix with .*");
             }
         }
-    }
-
-    private static boolean isConnectConfig(LogRecord record) {
-        return (startsWith(record.key(), "connector-") && startsWith(record.value(), "{\"properties\""))
-                || (startsWith(record.key(), "session-key") && startsWith(record.value(), "{\"key\""));
-    }
-
-    private static boolean startsWith(@Nullable ByteBuffer bytes, String prefix) {
-        return bytes != null
-                && bytes.remaining() >= prefix.length()
-                && bytes.slice(bytes.position(), prefix.length()).equals(UTF_8.encode(prefix));
     }
 }

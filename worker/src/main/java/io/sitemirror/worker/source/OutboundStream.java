@@ -20,6 +20,7 @@ import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.runtime.FaultBoundary;
 import io.sitemirror.worker.runtime.PartitionFaultException;
 import io.sitemirror.worker.topic.OriginTopic;
+import io.sitemirror.worker.topic.PrivateTopics;
 import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
 import java.net.ProtocolException;
@@ -86,6 +87,7 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
     private final @Nullable CopyRequest copyRequest;
     private final HistorySender history;
     private State state = State.NOT_EXPORTED;
+    private @Nullable OriginTopic exportedTopic;
     private @Nullable CopyReader copyReader;
     private Uuid copyTopicId = Uuid.ZERO_UUID;
 
@@ -197,10 +199,19 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
                 || !topic.topicId().equals(partition.topicId())
                 || partition.partition() >= topic.partitionCount()) {
             stopReading();
-        } else if (state == State.NOT_EXPORTED) {
+            return;
+        }
+        exportedTopic = topic;
+        updateInspection();
+        if (state == State.NOT_EXPORTED) {
             state = State.OPENING;
             history.startSending(this::startReading);
         }
+    }
+
+    private void updateInspection() {
+        buffer.setInspectsRecords(exportedTopic != null
+                && PrivateTopics.needsRecordInspection(context.config().get().topics(), exportedTopic));
     }
 
     private void startReading() {
@@ -443,6 +454,7 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
     }
 
     private void openCursor() {
+        updateInspection();
         backlog.onOpen();
         lagging = true;
         LogPosition start = buffer.getEndPosition();

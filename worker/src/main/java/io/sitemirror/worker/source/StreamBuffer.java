@@ -7,6 +7,7 @@ import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.kafka.fetch.RecordIterator;
 import io.sitemirror.worker.proto.FeedEvent;
+import io.sitemirror.worker.topic.PrivateTopics;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
@@ -33,6 +34,7 @@ final class StreamBuffer {
     private long caughtUpNanos = Long.MIN_VALUE;
     private long size;
     private int batchIndex;
+    private boolean inspectsRecords;
     private @Nullable RecordIterator openRecords;
 
     /** {@code onInvalidBatch} runs after a batch could not be written and the buffer was cleared. */
@@ -40,6 +42,11 @@ final class StreamBuffer {
         this.streamId = streamId;
         this.onInvalidBatch = onInvalidBatch;
         sentPosition = start;
+    }
+
+    /** If set, a config record of Kafka Connect counts as an invalid batch. */
+    void setInspectsRecords(boolean inspects) {
+        inspectsRecords = inspects;
     }
 
     boolean isEmpty() {
@@ -166,6 +173,9 @@ final class StreamBuffer {
             if (record == null) {
                 closeRecords();
                 return true;
+            }
+            if (inspectsRecords && PrivateTopics.isConnectConfig(record)) {
+                throw new PrivateRecordException(record.offset());
             }
             writer.writeRecord(record, batch.leaderEpoch());
         }

@@ -49,16 +49,20 @@ final class StreamHealth {
 
     void reportError(KafkaException error) {
         unreadable = true;
-        problems.report(
-                UNREADABLE,
-                subject,
-                "Reading the partition failed: " + error.getMessage(),
-                error instanceof AuthorizationException
-                        ? "Grant the worker's principal Read and Describe on the topic."
-                        : error instanceof PartitionFaultException
-                                ? PartitionFaultException.FIX
-                                : "Check the partition on its leader. The read is retried. Only if the error names a corrupt"
-                                        + " batch, DeleteRecords can skip it; that also destroys all earlier records at this site.");
+        problems.report(UNREADABLE, subject, "Reading the partition failed: " + error.getMessage(), describeFix(error));
+    }
+
+    private static String describeFix(KafkaException error) {
+        if (error instanceof AuthorizationException) {
+            return "Grant the worker's principal Read and Describe on the topic.";
+        }
+        if (error instanceof PrivateRecordException) {
+            return PrivateRecordException.FIX;
+        }
+        return error instanceof PartitionFaultException
+                ? PartitionFaultException.FIX
+                : "Check the partition on its leader. The read is retried. Only if the error names a corrupt"
+                        + " batch, DeleteRecords can skip it; that also destroys all earlier records at this site.";
     }
 
     void onChunk(LogChunk chunk, Scheduler clock) {

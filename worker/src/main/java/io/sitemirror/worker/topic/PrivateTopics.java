@@ -1,7 +1,11 @@
 package io.sitemirror.worker.topic;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.sitemirror.worker.config.TopicsConfig;
+import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.kafka.metadata.TopicLister.ListedTopic;
+import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -10,6 +14,7 @@ import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Recognizes the state topics of brokers and of Kafka Connect, whose config topic holds the connectors' passwords.
@@ -54,5 +59,23 @@ public final class PrivateTopics {
                 .flatMap(entry -> entry.getValue().stream())
                 .map(MatchResult::group)
                 .toList();
+    }
+
+    /** Connect requires a config topic with one compacted partition. */
+    public static boolean needsRecordInspection(TopicsConfig config, OriginTopic topic) {
+        return topic.partitionCount() == 1 && topic.isCompacted() && !config.isIncludedExplicitly(topic.name());
+    }
+
+    /** Returns whether {@code record} has the form of a config or session key of Kafka Connect. */
+    public static boolean isConnectConfig(LogRecord record) {
+        return ((startsWith(record.key(), "connector-") || startsWith(record.key(), "task-"))
+                        && startsWith(record.value(), "{\"properties\""))
+                || (startsWith(record.key(), "session-key") && startsWith(record.value(), "{\"key\""));
+    }
+
+    private static boolean startsWith(@Nullable ByteBuffer bytes, String prefix) {
+        return bytes != null
+                && bytes.remaining() >= prefix.length()
+                && bytes.slice(bytes.position(), prefix.length()).equals(UTF_8.encode(prefix));
     }
 }
