@@ -31,5 +31,5 @@ these workers admits each client with the same pair. A group description would r
 A site where the workers own the address and one where they share it give equal answers to every request. A grant leaks the copy at the second, and omitting the import leaks it at both. Only the operator can tell them apart.
 `WorkerGrantsTest.keepsTheAccessOfUnauthenticatedWorkers` is expected to fail.
 
-**Cost and limits.** Five ACLs per imported topic pattern and one per group pattern, also for workers that are superusers, who look the same to themselves.
+**Cost and limits.** Six ACLs per imported topic pattern and one per group pattern, also for workers that are superusers, who look the same to themselves.
 One refused request per leader. All workers of a site need the same principal.

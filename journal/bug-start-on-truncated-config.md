@@ -24,4 +24,9 @@ Any other typo gives a valid pattern for other names.
 **A required marker, tried and undone.** `111f08aa` applied a reload that exports more only if the file ended with the marker or had been replaced by renaming, and reported any other.
 That closed the common case. It also broke programs that follow the documents of `023d4171`: a regression reproduction that changes an exclusion in place, and waits 14 s, never got its topic.
 I had searched only the scripts for such writers, and missed those in Java. Holding back only a file that has fewer lines would pass them, but is another guess.
-The choice between this leak and that upgrade step is open. A worker that starts on a truncated file now gets no shards while others run with the complete one.
+
+**A marker only where the end is missing (chosen).** A pause can only withhold a suffix. `ConfigTruncation` follows the last entry of each open YAML block, and refuses a change in place if the file in effect has an entry there
+that the new one lacks. Replacing an entry, or removing one from a list that a bracket or a later key has closed, needs no marker. `appliesNoPrefixOfItsFileThatExportsMore` tries every prefix of a file.
+
+Two cases remain, because their bytes and writes equal those of a complete file that `023d4171` accepts: a pause before a restriction that the file in effect does not have either, and a start of all of a site's workers.
+A single worker that starts on a truncated file gets no shards while others run with the complete one.

@@ -15,20 +15,25 @@ A withheld topic is not protected against the loss of its site, so the origin's 
 
 The origin sends its policy for topics without ACLs. Brokers return `allow.everyone.if.no.acl.found` with a null value, but only if it is set. Absent means false; otherwise the workers describe a name that no ACL matches.
 
+For a superuser, an explicit `false` looks like `true`. Taking it for `true` leaked an origin's topics without ACLs. Asking every cluster that sets it for a declaration would have stopped ordinary deployments,
+so workers find out whether they are superusers. No passive test shows that in a cluster without ACLs; they create one denial on an unused name. Only superusers need `allows-everyone`.
+
+Existing copies first continued while their origin might not describe its ACLs, which hid a later denial. They now pause: `023d4171` already required that permission.
+
 A timeout of `DescribeAcls` fails the whole cycle. Formerly it counted as unreadable ACLs, which every site would now announce during each broker failure.
 
 **What remains.**
 
 - Superusers, and rules outside Kafka's ACLs, are invisible.
-- For workers that are superusers, an explicit `false` looks like `true`. At a target that withholds too much. At an origin, a topic without any ACL counts as public.
-- A grant or denial that is added later takes one cycle to pause the copy, and without Alter the copied records stay readable. The problem names them.
-- Existing copies continue while their origin may not describe its ACLs, so that an upgrade does not stop such a deployment.
+- A grant or denial that is added later takes one cycle to pause the copy, and without Alter the copied records stay readable. The problem names them. Only an ACL or a deletion ends that access:
+  the workers may not create the first, and the second would destroy records that the origin holds. Nothing announces the restriction when the records are copied.
 - An origin of `023d4171` reports no policy, so its topics are copied as before.
 
 ## Internal topics
 
 Connect's topic names are free. Reading the first records would identify them, but Connect creates them empty, and a copy must exist before its first record. The name decides instead, and the result is a visible problem, because it is a guess.
 Connect creates the config topic last, so the rule that needs all three names holds before any password is written.
+Other names leaked. A probe by the leader would lose the race against the first record, so the stream itself stops before a record of that form. It only looks at topics with one compacted partition.
 
 ## Broker timeouts
 

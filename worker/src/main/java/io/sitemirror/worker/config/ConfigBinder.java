@@ -40,6 +40,8 @@ final class ConfigBinder {
                 ConfigBinder::parseInteger,
                 boolean.class,
                 ConfigBinder::parseBoolean,
+                Boolean.class,
+                ConfigBinder::parseBoolean,
                 Path.class,
                 text -> placeholders.directory().resolve(text),
                 HostPort.class,

@@ -6,12 +6,15 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,11 +25,14 @@ public final class ConfigFileWatcher {
     private static final long POLL_INTERVAL_MS = 100;
     private static final String END_MARKER = "\n...";
 
-    private record FileVersion(long modificationTimeMs, String content, Map<Path, Long> referencedFileTimesMs) {}
+    /** {@code fileKey} changes when another file is renamed to the path. */
+    private record FileVersion(
+            @Nullable Object fileKey, long modificationTimeMs, String content, Map<Path, Long> referencedFileTimesMs) {}
 
     private final Path file;
     private final LongSupplier nanoClock;
     private FileVersion version;
+    private boolean writtenInPlace;
     private long changeNanos;
     private long referenceChangeNanos;
     private Optional<String> writerProcessId = Optional.empty();
@@ -68,6 +74,8 @@ public final class ConfigFileWatcher {
             return false;
         }
         changeNanos = nanoClock.getAsLong();
+        writtenInPlace = (previous.fileKey() == null || Objects.equals(version.fileKey(), previous.fileKey()))
+                && (writtenInPlace || !version.content().equals(previous.content()));
         version.referencedFileTimesMs().forEach((path, timeMs) -> {
             if (!timeMs.equals(previous.referencedFileTimesMs().getOrDefault(path, timeMs))) {
                 referenceChangeNanos = changeNanos;
@@ -78,11 +86,20 @@ public final class ConfigFileWatcher {
 
     /** Returns whether the last polled version ends with YAML's document end marker, or has settled and has no writer. The marker says nothing about a referenced file. */
     boolean isComplete() {
-        boolean marked = version.content().stripTrailing().endsWith(END_MARKER);
+        boolean marked = hasEndMarker();
         return nanoClock.getAsLong() - (marked ? referenceChangeNanos : changeNanos) >= SETTLING_TIME.toNanos()
                 && (marked || !checkWriter(file))
                 && version.referencedFileTimesMs().keySet().stream().noneMatch(this::checkWriter)
                 && version.equals(readVersion());
+    }
+
+    /** Returns whether a writer that has closed the file, or that this process cannot see, may still append to it. */
+    boolean mayBeContinued() {
+        return writtenInPlace && !hasEndMarker();
+    }
+
+    private boolean hasEndMarker() {
+        return version.content().stripTrailing().endsWith(END_MARKER);
     }
 
     private boolean checkWriter(Path path) {
@@ -100,14 +117,16 @@ public final class ConfigFileWatcher {
 
     /** Reading would consume a pipe. {@link ConfigReader} reports an unreadable file. */
     private FileVersion readVersion() {
-        FileVersion unreadable = new FileVersion(0, "", Map.of());
+        FileVersion unreadable = new FileVersion(null, 0, "", Map.of());
         if (!Files.isRegularFile(file)) {
             return unreadable;
         }
         try (InputStream input = Files.newInputStream(file)) {
             String content = new String(input.readNBytes(ConfigReader.MAX_CHARACTERS), UTF_8);
+            BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
             return new FileVersion(
-                    Files.getLastModifiedTime(file).toMillis(),
+                    attributes.fileKey(),
+                    attributes.lastModifiedTime().toMillis(),
                     content,
                     new Placeholders(file.resolveSibling(""), null).getModificationTimesMs(content));
         } catch (IOException e) {

@@ -50,13 +50,17 @@ public final class ConfigReader {
      * @param site the local site, whose secrets are expanded; null to validate only what all sites share
      */
     public static MirrorConfig read(Path file, @Nullable String site) {
+        return parse(readText(file), file, site);
+    }
+
+    static String readText(Path file) {
         try (Reader reader = new UnicodeReader(Files.newInputStream(file))) {
             if (Files.size(file) > MAX_CHARACTERS) {
                 throw new InvalidConfigException(file + ": the file exceeds the limit of " + MAX_CHARACTERS + " bytes");
             }
             StringWriter text = new StringWriter();
             reader.transferTo(text);
-            return parse(text.toString(), file, site);
+            return text.toString();
         } catch (CharacterCodingException e) {
             throw new InvalidConfigException(file + ": expected YAML text in UTF-8");
         } catch (IOException e) {
@@ -68,7 +72,7 @@ public final class ConfigReader {
     /** Parses {@code yaml} as the content of {@code file}. */
     public static MirrorConfig parse(String yaml, Path file, @Nullable String site) {
         rejectNoBreakSpaces(yaml, file);
-        ConfigNode root = new ConfigNode(composeDocument(yaml, file), file, 1, "");
+        ConfigNode root = composeRoot(yaml, file);
         ConfigNode sites = root.getEntries(ConfigBinder::normalizeKey).get("sites");
         Set<String> siteNames = sites == null
                 ? Set.of()
@@ -77,6 +81,10 @@ public final class ConfigReader {
                 site == null || sites == null ? null : sites.convert(() -> MirrorConfig.findSite(site, siteNames));
         return new ConfigBinder(new Placeholders(file.toAbsolutePath().resolveSibling(""), localSite), siteNames)
                 .bind(root);
+    }
+
+    static ConfigNode composeRoot(String yaml, Path file) {
+        return new ConfigNode(composeDocument(yaml, file), file, 1, "");
     }
 
     /** YAML reads a no-break space as part of a key or value, so a pasted pattern would silently match nothing. */

@@ -13,6 +13,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies changes of the configuration file to a running worker. An invalid file changes nothing. */
 public final class ConfigReloader {
+    private static final String INCOMPLETE_PROBLEM = "config_incomplete";
+
+    private record ParsedFile(String yaml, MirrorConfig config) {}
+
     private final Path file;
     private final String site;
     private final ObservableValue<MirrorConfig> config;
@@ -20,7 +24,8 @@ public final class ConfigReloader {
     private final ProblemRegistry problems;
     private final ConfigFileWatcher watcher;
     private boolean parsed;
-    private @Nullable MirrorConfig pendingConfig;
+    private @Nullable String appliedYaml;
+    private @Nullable ParsedFile pendingFile;
 
     public ConfigReloader(Path file, String site, ObservableValue<MirrorConfig> config, ProblemRegistry problems) {
         this(file, site, config, problems, System::nanoTime);
@@ -38,20 +43,48 @@ public final class ConfigReloader {
         this.config = config;
         this.problems = problems;
         initialConfig = config.get();
+        reload();
+        if (pendingFile != null && pendingFile.config().equals(initialConfig)) {
+            applyFile(pendingFile);
+        }
     }
 
     /** Reloads a changed file once two consecutive calls see the same version, so that an editor can finish writing. */
     public void pollFile() {
         if (watcher.pollChange()) {
-            pendingConfig = null;
+            pendingFile = null;
             parsed = false;
+            problems.clear(INCOMPLETE_PROBLEM, file.toString());
         } else if (!parsed) {
             parsed = true;
             reload();
         }
-        if (pendingConfig != null && (isSafeIfTruncated(pendingConfig, config.get()) || watcher.isComplete())) {
-            config.set(pendingConfig);
-            pendingConfig = null;
+        if (pendingFile == null) {
+            return;
+        }
+        if (isSafeIfTruncated(pendingFile.config(), config.get())) {
+            applyFile(pendingFile);
+        } else if (watcher.isComplete()) {
+            if (watcher.mayBeContinued()
+                    && (appliedYaml == null
+                            || ConfigTruncation.lacksAppendableEntry(pendingFile.yaml(), appliedYaml, file))) {
+                problems.report(
+                        INCOMPLETE_PROBLEM,
+                        file.toString(),
+                        "The file was written in place and lacks entries of the previous one, so its writer may not have finished. The previous configuration stays in effect.",
+                        "If the file is complete, append the line '...' to it, or replace it by renaming.");
+                pendingFile = null;
+            } else {
+                applyFile(pendingFile);
+            }
+        }
+    }
+
+    private void applyFile(ParsedFile parsedFile) {
+        appliedYaml = parsedFile.yaml();
+        pendingFile = null;
+        if (!parsedFile.config().equals(config.get())) {
+            config.set(parsedFile.config());
         }
     }
 
@@ -94,6 +127,7 @@ public final class ConfigReloader {
                 new SiteConfig(
                         local.workers(),
                         local.clusterId(),
+                        local.allowsEveryone(),
                         local.addressMap(),
                         KafkaProperties.mergeCredentials(
                                 initialConfig.getSite(site).kafkaProperties(), local.kafkaProperties())));
@@ -113,7 +147,8 @@ public final class ConfigReloader {
 
     private void reload() {
         try {
-            MirrorConfig fileConfig = ConfigReader.read(file, site);
+            String yaml = ConfigReader.readText(file);
+            MirrorConfig fileConfig = ConfigReader.parse(yaml, file, site);
             problems.clear("config_invalid", file.toString());
             MirrorConfig newConfig = retainStartupSettings(fileConfig);
             if (newConfig.equals(fileConfig)) {
@@ -126,9 +161,7 @@ public final class ConfigReloader {
                                 + " other than credentials changed; their previous values stay in effect.",
                         "Restart the workers one at a time.");
             }
-            if (!newConfig.equals(config.get())) {
-                pendingConfig = newConfig;
-            }
+            pendingFile = new ParsedFile(yaml, newConfig);
         } catch (InvalidConfigException e) {
             problems.report(
                     "config_invalid",

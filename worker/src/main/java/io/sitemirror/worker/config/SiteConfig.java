@@ -18,6 +18,13 @@ public record SiteConfig(
 
         @Setting(
                 description =
+                        "The brokers' `allow.everyone.if.no.acl.found`. Needed only if they set it and the workers are superusers, who [cannot find its value](security.md#who-can-read-a-copy).",
+                defaultValue = "null")
+        @Nullable
+        Boolean allowsEveryone,
+
+        @Setting(
+                description =
                         "For address translation: maps the address that another site's worker advertises to the address that this site dials.",
                 defaultValue = "{}")
         Map<HostPort, HostPort> addressMap,

@@ -6,6 +6,7 @@ import io.sitemirror.worker.topic.AclPolicy;
 import io.sitemirror.worker.topic.PrivateTopics;
 import io.sitemirror.worker.topic.TopicAccess;
 import io.sitemirror.worker.topic.TopicNames;
+import io.sitemirror.worker.topic.admin.AclPolicyProbe;
 import io.sitemirror.worker.topic.admin.BrokerSettings;
 import io.sitemirror.worker.topic.admin.HiddenTopics;
 import io.sitemirror.worker.topic.admin.TopicAdmin;
@@ -60,7 +61,11 @@ final class AccessCheck {
                     "Grant Describe on the cluster.");
             return;
         }
-        TopicAccess access = new TopicAccess(settings.findAclPolicy(admin, acls), acls);
+        Boolean allowsEveryone = topics.config().getSite(topics.site()).allowsEveryone();
+        TopicAccess access = new TopicAccess(
+                AclPolicyProbe.findPolicy(admin, settings, acls, allowsEveryone, false)
+                        .getMostPermissive(),
+                acls);
         String principal = findPrincipal.get().orElse(KafkaPrincipal.ANONYMOUS.toString());
         checkHiddenTopics();
         checkWriters(access, principal);

@@ -20,6 +20,7 @@ public final class StatusCheck {
             "position_replay_unconfirmed",
             "position_rewind_ambiguous",
             "position_rewind_overridden",
+            "position_rewound",
             "position_withheld",
             "share_group_not_mirrored");
 

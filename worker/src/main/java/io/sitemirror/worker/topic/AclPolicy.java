@@ -7,5 +7,16 @@ public enum AclPolicy {
     NO_AUTHORIZER,
     /** The cluster has {@code allow.everyone.if.no.acl.found=true}. */
     ALLOW_BY_DEFAULT,
-    DENY_BY_DEFAULT
+    DENY_BY_DEFAULT,
+    /** The cluster has that setting, but the workers are superusers and cannot test it. */
+    UNDISCLOSED;
+
+    /** Returns the policy that admits the most principals among those that the cluster may have. */
+    public AclPolicy getMostPermissive() {
+        return switch (this) {
+            case UNKNOWN -> NO_AUTHORIZER;
+            case UNDISCLOSED -> ALLOW_BY_DEFAULT;
+            default -> this;
+        };
+    }
 }

@@ -24,6 +24,8 @@ class ConfigReferenceTest {
             "text",
             int.class,
             "integer",
+            Boolean.class,
+            "boolean",
             boolean.class,
             "boolean",
             Path.class,

@@ -8,11 +8,14 @@ import io.sitemirror.worker.status.ProblemRegistry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ConfigReloaderTest {
     private static final String YAML = """
@@ -79,8 +82,63 @@ class ConfigReloaderTest {
         pollAfter(Duration.ofSeconds(10));
         assertThat(config.get().topics().isIncluded("salaries")).isFalse();
 
-        rewriteFile(truncated);
+        rewriteFile(truncated + "    - wages\n");
+        pollAfter(Duration.ofSeconds(9));
+        assertThat(config.get().topics().isIncluded("salaries")).isFalse();
+        pollAfter(Duration.ofSeconds(1));
+        assertThat(config.get().topics().isIncluded("salaries")).isTrue();
+    }
+
+    @Test
+    void appliesNoPrefixOfItsFileThatExportsMore() throws IOException {
+        String complete = YAML + """
+                flows:
+                  - from: north
+                    to: east
+                    exclude: [contracts]
+                topics:
+                  exclude:
+                    - audit
+                    - salaries
+                groups:
+                  exclude: payroll
+                """;
+        rewriteFile(complete);
+        MirrorConfig expected = config.get();
+
+        for (int length = 0; length < complete.length(); length++) {
+            rewriteFile(complete.substring(0, length));
+            pollAfter(Duration.ofMinutes(1));
+
+            assertThat(config.get()).as(complete.substring(0, length)).isEqualTo(expected);
+        }
+    }
+
+    @Test
+    void appliesAShorterFileOnceItIsMarkedOrRenamed() throws IOException {
+        String shorter = YAML + "topics:\n  exclude:\n    - audit\n";
+        rewriteFile(shorter + "    - salaries\n");
+        rewriteFile(shorter);
         pollAfter(Duration.ofSeconds(10));
+        assertThat(problems.getProblems()).extracting(Problem::kind).containsExactly("config_incomplete");
+
+        rewriteFile(shorter + "...\n");
+        assertThat(config.get().topics().isIncluded("salaries")).isTrue();
+        assertThat(problems.getProblems()).isEmpty();
+
+        renameFile(YAML);
+        pollAfter(Duration.ofSeconds(10));
+        assertThat(config.get().topics().isIncluded("audit")).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"topics:\n  exclude: [%s]\n", "topics:\n  exclude:\n    - %s\ngroups: {}\n"})
+    void appliesARemovalFromAListThatHasEnded(String template) throws IOException {
+        String separator = template.contains("[") ? ", " : "\n    - ";
+        rewriteFile(YAML + template.formatted("audit" + separator + "salaries"));
+        rewriteFile(YAML + template.formatted("audit"));
+        pollAfter(Duration.ofSeconds(10));
+
         assertThat(config.get().topics().isIncluded("salaries")).isTrue();
     }
 
@@ -116,7 +174,7 @@ class ConfigReloaderTest {
     @Test
     void endsAclSyncOnlyAfterTheFileHasSettled() throws IOException {
         rewriteFile(YAML + "replication: {sync-acls: true}");
-        rewriteFile(YAML);
+        renameFile(YAML);
         assertThat(config.get().replication().syncAcls()).isTrue();
 
         pollAfter(Duration.ofSeconds(10));
@@ -125,6 +183,12 @@ class ConfigReloaderTest {
 
     private void pollAfter(Duration delay) {
         nowNanos += delay.toNanos();
+        reloader.pollFile();
+    }
+
+    private void renameFile(String yaml) throws IOException {
+        Files.move(Files.writeString(file.resolveSibling("next.yaml"), yaml), file, StandardCopyOption.ATOMIC_MOVE);
+        reloader.pollFile();
         reloader.pollFile();
     }
 

@@ -1,28 +1,21 @@
 package io.sitemirror.worker.topic.admin;
 
 import io.sitemirror.worker.kafka.produce.BrokerTimeouts;
-import io.sitemirror.worker.topic.AclPolicy;
-import io.sitemirror.worker.topic.TopicAccess;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.clients.admin.DescribeConfigsOptions;
 import org.apache.kafka.common.KafkaFuture;
-import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.ApiException;
-import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.RetriableException;
-import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
 /**
  * The settings of a cluster's live brokers that decide whether copying to it is safe.
@@ -64,22 +57,9 @@ public record BrokerSettings(List<Config> configs) {
         return new BrokerSettings(List.copyOf(configs));
     }
 
-    /**
-     * Returns the policy of a cluster that has an authorizer and {@code acls}. Brokers disclose that the setting is
-     * present, but not its value, so this describes a topic that no ACL matches. A superuser passes that test too.
-     */
-    public AclPolicy findAclPolicy(Admin admin, Set<AclBinding> acls) {
-        if (!configs.isEmpty() && configs.stream().allMatch(config -> config.get(ALLOW_BY_DEFAULT_KEY) == null)) {
-            return AclPolicy.DENY_BY_DEFAULT;
-        }
-        TopicAccess access = new TopicAccess(AclPolicy.DENY_BY_DEFAULT, acls);
-        return Stream.of("", "-", "0", "Z")
-                        .map(prefix -> prefix + "sitemirror-acl-probe")
-                        .filter(name -> !access.hasAcls(name))
-                        .limit(1)
-                        .allMatch(name -> isDescribable(admin, name))
-                ? AclPolicy.ALLOW_BY_DEFAULT
-                : AclPolicy.DENY_BY_DEFAULT;
+    /** Brokers disclose that {@code allow.everyone.if.no.acl.found} is present, but not its value. */
+    public boolean mayAllowEveryone() {
+        return configs.isEmpty() || configs.stream().anyMatch(config -> config.get(ALLOW_BY_DEFAULT_KEY) != null);
     }
 
     /** Returns why the batch of a paused worker can outlast its fence, if it can. */
@@ -109,16 +89,5 @@ public record BrokerSettings(List<Config> configs) {
                 .map(ConfigEntry::value)
                 .filter(Objects::nonNull)
                 .mapToLong(value -> Long.parseLong(value.strip()));
-    }
-
-    private static boolean isDescribable(Admin admin, String topic) {
-        try {
-            TopicAdmin.getResult(TopicAdmin.describeTopic(admin, topic));
-            return true;
-        } catch (UnknownTopicOrPartitionException e) {
-            return true;
-        } catch (AuthorizationException e) {
-            return false;
-        }
     }
 }

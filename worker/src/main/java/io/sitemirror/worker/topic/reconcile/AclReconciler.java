@@ -10,6 +10,7 @@ import io.sitemirror.worker.topic.catalog.CatalogEntry.ImportedAcl;
 import io.sitemirror.worker.topic.catalog.CatalogLog;
 import io.sitemirror.worker.topic.catalog.CatalogStore;
 import io.sitemirror.worker.topic.export.SiteExports;
+import io.sitemirror.worker.topic.reconcile.ClusterSettingsCache.Authorization;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -107,17 +108,29 @@ final class AclReconciler {
             }
             return createUnlistedResult(exports, disabled ? AclPolicy.NO_AUTHORIZER : AclPolicy.UNKNOWN, Set.of());
         }
-        AclPolicy policy = settings.getAclPolicy(existingAcls);
+        Authorization authorization = settings.getAuthorization(
+                existingAcls, context.config().get().getSite(context.site()).allowsEveryone());
+        if (authorization.policy() == AclPolicy.UNDISCLOSED) {
+            context.problems()
+                    .report(
+                            "acl_default_unknown",
+                            context.site(),
+                            "The brokers set allow.everyone.if.no.acl.found, and the workers are superusers, who cannot find its value."
+                                    + " Topics without ACLs therefore count as restricted, and copies without ACLs as public.",
+                            "Set sites." + context.site() + ".allows-everyone to the brokers' value.");
+        }
         return tryBackupOperation(context.store()::restoreImportedAcls) && isCatalogCurrent()
-                ? importAcls(exports, policy, existingAcls)
-                : createUnlistedResult(exports, policy, existingAcls);
+                ? importAcls(exports, authorization)
+                : createUnlistedResult(exports, authorization.policy(), existingAcls);
     }
 
-    private Result importAcls(Map<String, SiteExports> exports, AclPolicy policy, Set<AclBinding> existingAcls) {
+    private Result importAcls(Map<String, SiteExports> exports, Authorization authorization) {
+        AclPolicy policy = authorization.policy();
+        Set<AclBinding> existingAcls = authorization.acls();
         Map<AclBinding, ImportedAcl> importedAcls = getImportedAcls();
         Map<AclBinding, ImportedAcl> expectedAcls = findExpectedAcls(exports, importedAcls);
         expectedAcls.keySet().removeIf(acl -> existingAcls.contains(acl) && !importedAcls.containsKey(acl));
-        boolean alterable = settings.canAlterAcls(existingAcls);
+        boolean alterable = authorization.alterable();
         if (!isSyncEnabled() && !expectedAcls.isEmpty()) {
             Set<ResourcePattern> restricted =
                     existingAcls.stream().map(AclBinding::pattern).collect(Collectors.toSet());

@@ -1,9 +1,11 @@
 package io.sitemirror.worker.topic.reconcile;
 
 import io.sitemirror.worker.topic.AclPolicy;
+import io.sitemirror.worker.topic.admin.AclPolicyProbe;
 import io.sitemirror.worker.topic.admin.BrokerSettings;
 import io.sitemirror.worker.topic.admin.TopicAdmin;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import org.apache.kafka.clients.admin.Admin;
@@ -16,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 final class ClusterSettingsCache {
     private static final long MAX_AGE_NANOS = Duration.ofSeconds(30).toNanos();
 
-    private record Authorization(Set<AclBinding> acls, AclPolicy policy, boolean alterable) {}
+    /** {@code alterable} means that the workers may create and delete ACLs. */
+    record Authorization(Set<AclBinding> acls, @Nullable Boolean allowsEveryone, AclPolicy policy, boolean alterable) {}
 
     private final Admin admin;
     private final LongSupplier nanoClock;
@@ -38,26 +41,21 @@ final class ClusterSettingsCache {
         return settings;
     }
 
-    /** {@code acls} are all current ACLs of the cluster. */
-    AclPolicy getAclPolicy(Set<AclBinding> acls) {
-        return getAuthorization(acls).policy();
-    }
-
-    /** Returns whether the workers may create and delete ACLs. */
-    boolean canAlterAcls(Set<AclBinding> acls) {
-        return getAuthorization(acls).alterable();
-    }
-
-    private Authorization getAuthorization(Set<AclBinding> acls) {
+    /** {@code acls} are all current ACLs of the cluster, and {@code allowsEveryone} is the site's setting. */
+    Authorization getAuthorization(Set<AclBinding> acls, @Nullable Boolean allowsEveryone) {
         BrokerSettings current = getBrokerSettings();
-        if (authorization == null || !authorization.acls().equals(acls)) {
+        if (authorization == null
+                || !authorization.acls().equals(acls)
+                || !Objects.equals(authorization.allowsEveryone(), allowsEveryone)) {
             Set<AclOperation> operations = TopicAdmin.getResult(
                     admin.describeCluster(new DescribeClusterOptions().includeAuthorizedOperations(true))
                             .authorizedOperations());
+            boolean alterable = operations != null && operations.contains(AclOperation.ALTER);
             authorization = new Authorization(
                     acls,
-                    current.findAclPolicy(admin, acls),
-                    operations != null && operations.contains(AclOperation.ALTER));
+                    allowsEveryone,
+                    AclPolicyProbe.findPolicy(admin, current, acls, allowsEveryone, alterable),
+                    alterable);
         }
         return authorization;
     }

@@ -55,7 +55,7 @@ final class CopyAdmission {
                                 context.site(),
                                 "No record is copied to this site. " + cause,
                                 BrokerSettings.TIMEOUTS_FIX));
-        AclPolicy policy = acls.policy() == AclPolicy.UNKNOWN ? AclPolicy.NO_AUTHORIZER : acls.policy();
+        AclPolicy policy = acls.policy().getMostPermissive();
         if (!localAccess.hasSameRules(policy, acls.localAcls())) {
             localAccess = new TopicAccess(policy, acls.localAcls());
             comparisons.clear();
@@ -81,7 +81,9 @@ final class CopyAdmission {
         }
         SiteExports originExports = exports.get(origin.site());
         if (originExports == null || originExports.aclsUnreadable()) {
-            return wasWithheld(origin, originExports != null)
+            // An origin that reports its policy has read its ACLs, and only failed to send them in this cycle.
+            return (originExports != null && originExports.aclPolicy() == AclPolicy.UNKNOWN)
+                            || wasWithheld(origin, originExports != null)
                     ? Optional.of(createProblem(
                             origin,
                             "the ACLs of site " + origin.site() + " are unknown.",
@@ -105,7 +107,17 @@ final class CopyAdmission {
         Set<String> readers = comparison
                 .additionalReaders()
                 .computeIfAbsent(origin.name(), name -> findAdditionalReaders(origin, comparison.originAccess()));
-        return readers.isEmpty() ? Optional.empty() : Optional.of(describeDisclosure(origin, readers, acls.policy()));
+        if (readers.isEmpty()) {
+            return Optional.empty();
+        }
+        if (originExports.aclPolicy() == AclPolicy.UNDISCLOSED
+                && !comparison.originAccess().hasAcls(origin.name())) {
+            return Optional.of(createProblem(
+                    origin,
+                    "it is unknown who may read a topic without ACLs at site " + origin.site() + ".",
+                    "Resolve acl_default_unknown there."));
+        }
+        return Optional.of(describeDisclosure(origin, readers, acls.policy()));
     }
 
     private Set<String> findAdditionalReaders(OriginTopic origin, TopicAccess originAccess) {

@@ -26,11 +26,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * With {@code allow.everyone.if.no.acl.found}, a resource's first ACL denies every principal without one. These grants
- * keep the access that the workers had before an import; see journal/bug-imported-acl-locks-out-workers.md.
+ * keep the access that the workers had before an import.
  */
 final class WorkerGrants {
     private static final List<AclOperation> TOPIC_OPERATIONS = List.of(
-            AclOperation.CREATE, AclOperation.READ, AclOperation.WRITE, AclOperation.ALTER, AclOperation.ALTER_CONFIGS);
+            AclOperation.CREATE,
+            AclOperation.READ,
+            AclOperation.WRITE,
+            AclOperation.DELETE,
+            AclOperation.ALTER,
+            AclOperation.ALTER_CONFIGS);
     private static final List<AclOperation> GROUP_OPERATIONS = List.of(AclOperation.READ);
 
     /** Workers use each of these. If one has no ACL, they are superusers or the cluster allows everyone. */

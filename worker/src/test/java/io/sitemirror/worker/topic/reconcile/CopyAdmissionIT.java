@@ -109,6 +109,15 @@ class CopyAdmissionIT {
     }
 
     @Test
+    void withholdsATopicWithoutAclsWhileItsOriginsDefaultIsUndisclosed() {
+        exportTopic("minutes", AclPolicy.UNDISCLOSED);
+        waitForRefusal("north.minutes", "it is unknown who may read a topic without ACLs");
+
+        exportTopic("minutes", AclPolicy.ALLOW_BY_DEFAULT);
+        waitForCopying("north.minutes");
+    }
+
+    @Test
     void withholdsARestrictedTopicWithoutAnAuthorizerOrWithoutDescribe() {
         OriginTopic restricted = exportTopic(
                 "restricted",

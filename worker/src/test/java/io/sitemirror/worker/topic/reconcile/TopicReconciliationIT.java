@@ -890,7 +890,7 @@ class TopicReconciliationIT {
     }
 
     @Test
-    void createsNoCopyWhileItsOriginCannotReadItsAcls() {
+    void copiesNothingWhileItsOriginCannotReadItsAcls() {
         Map<String, OriginTopic> topics = new HashMap<>(exportTopic("before-failure", 1, Map.of()));
         waitForCopy("north.before-failure", 1);
         topics.put(
@@ -911,10 +911,11 @@ class TopicReconciliationIT {
                         AclPolicy.UNKNOWN));
         harbor.runCyclesUntil(() -> {});
         assertThat(harbor.getCatalog().remoteTopics()).doesNotContainKey("north.after-failure");
-        assertThat(getCopy("north.before-failure").aclsMissing()).isFalse();
+        assertThat(getCopy("north.before-failure").aclsMissing()).isTrue();
 
         harbor.exports.put("north", new SiteExports(topics, Set.of(), true));
         waitForCopy("north.after-failure", 1);
+        assertThat(getCopy("north.before-failure").aclsMissing()).isFalse();
     }
 
     @Test

@@ -53,7 +53,7 @@ class WorkerGrantsTest {
                 .map(resource -> createAcl(resource, "User:worker", "*"))
                 .toList();
 
-        assertThat(stored).hasSize(5);
+        assertThat(stored).hasSize(6);
         assertThat(grants.findGrants(IMPORTS, stored, documentedAcls)).hasSameElementsAs(stored);
         assertThat(grants.findGrants(List.of(), stored, documentedAcls)).hasSameElementsAs(stored);
         assertThat(grants.findGrants(List.of(), stored, List.of(createAcl(COPIES, "User:other", "*"))))
