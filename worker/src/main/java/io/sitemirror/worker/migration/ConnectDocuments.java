@@ -118,8 +118,8 @@ final class ConnectDocuments {
         if (!checkpoints && !connectorClass.contains("MirrorSource")) {
             return;
         }
-        String source = config.getOrDefault("source.cluster.alias", "source");
-        String target = config.getOrDefault("target.cluster.alias", "target");
+        String source = config.getOrDefault("source.cluster.alias", "source").strip();
+        String target = config.getOrDefault("target.cluster.alias", "target").strip();
         String flow = source + "->" + target;
         String name = checkpoints
                 ? flow

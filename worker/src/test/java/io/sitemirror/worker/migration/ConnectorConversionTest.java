@@ -56,6 +56,13 @@ class ConnectorConversionTest {
     }
 
     @Test
+    void trimsAnAliasAsKafkaDoes() throws IOException {
+        convertDocuments(createConnector("Source", "topics: orders").replace("alias: north", "alias: ' north '"));
+
+        assertThat(config.hasFlow("north", "east", "orders")).isTrue();
+    }
+
+    @Test
     void refusesTheTransformOfASecondConnector() {
         assertThatThrownBy(() -> convertDocuments(
                         createConnector("Source", "topics: orders"), createConnector("Source", "transforms: mask")))
