@@ -431,5 +431,10 @@ Only these were read by someone who did not write them:
 | `BacklogThrottleTest` no longer expects the slow ramp | Follows the intended change, and adds a lasting overload |
 | `FlowControlTest` accepts 1,900 records instead of 2,100 | **Weaker.** By its author's runs, it still fails without the tested rule, at 1,700. |
 | The survivor simulation exempts histories from its convergence check | **It narrows P8.** Each exemption is now counted, and listed as a known issue. |
+| `OutageFailoverIT`, `LostTailIT` and `TopicFaultsIT` also cut the peer, or pause the topic | As strict: a peer would otherwise fill the gap that they need. Each also asserts that fill. |
+| `CopyVerifierIT` accepts a recreated origin's copy | Only once it has every new record; it requires a failure before |
+| `HiddenTruncationTest`, `GapDurabilityTest`, `MissedTombstoneTest`, `CongestedPathTest`, `HttpEndpointsIT` | Stricter |
+| `UnreportedLostTailTest` loses one case | It asserted the guess that caused the skip of its neighbour, which is now an assertion |
+| `TopicReconciliationIT` loses the tests of size factors and of the guard for unread records | Their code is deleted. Only the names of the removed and added tests were compared. |
 
-**Not reviewed:** the tests of retention, `verify`, ACLs, `/health`, history IDs and adoptions, and the position scenarios that changed or are skipped for the new core.
+The tests of adoptions were changed by the reviewer, and have no review.
