@@ -4,6 +4,7 @@ import static io.sitemirror.worker.sink.HistoryFixture.COPY;
 import static io.sitemirror.worker.sink.HistoryFixture.ORIGIN;
 import static io.sitemirror.worker.sink.HistoryFixture.listSerialNumbers;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.history.HistoryEntry;
@@ -23,6 +24,7 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -299,5 +301,42 @@ class HistoryIdTest {
     private void copyNextEpoch(int recordCount) {
         fixture.origin.electLeader();
         fixture.appendIdentifiedRecords(recordCount);
+    }
+
+    /** The two chains then have no common ID, and their leader epochs give only an upper bound of the common records. */
+    @Test
+    void returnsToTheLastCommonRecordAfterARestoreToBeforeTheFirstId() {
+        copyNextEpoch(5);
+        copyNextEpoch(5);
+        fixture.lane.network.cut("north", "harbor");
+        fixture.restoreBackup(new HistoryFixture.Backup(2, 0, 0));
+        fixture.appendIdentifiedRecords(2);
+        fixture.lane.network.healAll();
+
+        fixture.origin.electLeader();
+        fixture.appendIdentifiedRecords(8);
+
+        assertThat(listSerialNumbers(fixture.copy))
+                .isEqualTo(LongStream.range(0, 25).boxed().toList());
+        assertThat(fixture.target.problems.getProblems())
+                .singleElement()
+                .extracting(Problem::cause, STRING)
+                .startsWith("The origin lost offsets 2 to 14.");
+    }
+
+    /** A backup of several brokers is not atomic. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 5})
+    void repeatsNothingIfTheBackupOfTheIdsIsLaterThanThatOfTheLog(int restoredEndOffset) {
+        copyNextEpoch(5);
+        copyNextEpoch(5);
+        long historiesEndOffset = fixture.createBackup().historiesEndOffset();
+        fixture.restoreBackup(new HistoryFixture.Backup(restoredEndOffset, 0, historiesEndOffset));
+        fixture.advanceSeconds(10);
+        fixture.appendIdentifiedRecords(15);
+        fixture.crashSinkAfter(0);
+
+        assertThat(listSerialNumbers(fixture.copy))
+                .isEqualTo(LongStream.range(0, 30).boxed().toList());
     }
 }

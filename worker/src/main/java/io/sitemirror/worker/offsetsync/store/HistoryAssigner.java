@@ -17,6 +17,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,10 @@ public final class HistoryAssigner implements OriginHistories {
 
     private final Map<TopicPartition, Set<Watch>> watches = new HashMap<>();
     private final Map<TopicIdPartition, Refresh> refreshes = new HashMap<>();
+
+    /** The partitions whose stored chain has been compared with the log since the cluster could last have been restored. */
+    private final Set<TopicIdPartition> checkedPartitions = new HashSet<>();
+
     private final RandomGenerator random = new SecureRandom();
     private final Scheduler scheduler;
     private final LogReader reader;
@@ -85,6 +90,7 @@ public final class HistoryAssigner implements OriginHistories {
 
     /** Must run on the store's thread after each period without any broker, in which the cluster may have been restored. */
     public void onOutageEnded() {
+        checkedPartitions.clear();
         store.reloadHistories();
     }
 
@@ -105,6 +111,7 @@ public final class HistoryAssigner implements OriginHistories {
     }
 
     private void applyCatalog(TopicCatalog topics) {
+        checkedPartitions.removeIf(partition -> !isExported(partition));
         refreshes.values().removeIf(refresh -> {
             boolean obsolete = !isExported(refresh.partition);
             if (obsolete) {
@@ -142,6 +149,7 @@ public final class HistoryAssigner implements OriginHistories {
         int leaderEpoch = isExported(partition) ? leaderEpochs.getLeaderEpoch(partition) : -1;
         OriginHistory history = store.findHistory(partition.topicPartition());
         if (history != null
+                && checkedPartitions.contains(partition)
                 && leaderEpoch >= minLeaderEpoch
                 && findEntry(history, partition, leaderEpoch, leaderEpoch) != null) {
             onStored.run();
@@ -220,14 +228,55 @@ public final class HistoryAssigner implements OriginHistories {
                 leaderEpochs.requestUpdate();
             } else {
                 running = true;
-                store.runWhenCaughtUp(this::startWalk, () -> {});
+                store.runWhenCaughtUp(this::checkHead, () -> {});
             }
+        }
+
+        /**
+         * Removes the chain's last entries if the log does not reach their start in earlier leader epochs. The backup of
+         * the IDs can be later than that of a log, whose reissued epochs would otherwise inherit the IDs of lost ones.
+         */
+        private void checkHead() {
+            if (refreshes.get(partition) != this) {
+                return;
+            }
+            HistoryEntry head = requireNonNull(store.findHistory(partition.topicPartition()))
+                    .getHead();
+            if (checkedPartitions.contains(partition)
+                    || head == null
+                    || head.predecessorId() == HistoryEntry.NO_ID
+                    || !head.topicId().equals(partition.topicId())
+                    || head.leaderEpoch() == 0) {
+                startWalk();
+                return;
+            }
+            int leaderEpoch = leaderEpochs.getLeaderEpoch(partition);
+            walk = reader.findEpochEndByTopicId(
+                    partition,
+                    Math.max(0, Math.min(leaderEpoch, head.leaderEpoch() - 1)),
+                    end -> {
+                        Runnable repeatCheck = () -> store.runWhenCaughtUp(this::checkHead, () -> {});
+                        if (leaderEpochs.getLeaderEpoch(partition) != leaderEpoch) {
+                            repeatCheck.run();
+                        } else if (leaderEpoch >= head.leaderEpoch() && end.offset() >= head.startOffset()) {
+                            store.runWhenCaughtUp(this::startWalk, () -> {});
+                        } else {
+                            store.updateHistory(
+                                    partition.topicPartition(),
+                                    history -> history.getHeadId() == head.id()
+                                            ? history.addEntries(List.of(), head.predecessorId())
+                                            : history,
+                                    repeatCheck);
+                        }
+                    },
+                    error -> {});
         }
 
         private void startWalk() {
             if (refreshes.get(partition) != this) {
                 return;
             }
+            checkedPartitions.add(partition);
             List<Runnable> answered = callbacks;
             callbacks = new ArrayList<>();
             int leaderEpoch = leaderEpochs.getLeaderEpoch(partition);

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param reported the origin's highest earlier epoch and its end offset, at most that of {@code previous}. The epoch is
  *     unknown if the origin's epochs have decreased.
  * @param otherLastRecord if present, the histories differ only if this record was never copied
- * @param retainedEnd if present, history IDs show that the origin has lost the copy's records from this position on
+ * @param retainedEnd if present, history IDs show that the origin has the copy's records up to this position, and has
+ *     lost the later ones
  */
 public record Divergence(
         OriginPosition previous,
@@ -53,7 +54,9 @@ public record Divergence(
                         retainedEnd.leaderEpoch(),
                         Math.min(replacement.startOffset(), position.offset())))
                 .orElse(new OriginPosition(position.topicId(), OriginPosition.UNKNOWN_EPOCH, retainedEnd.offset()));
-        return new Divergence(position, reported, null, retainedEnd);
+        // Without a common ID, leader epochs have decided, which a restore reuses. The histories can then part earlier.
+        boolean hasCommonId = history.listChain(copyEnd.historyId()).stream().anyMatch(history.chain()::contains);
+        return hasCommonId ? new Divergence(position, reported, null, retainedEnd) : new Divergence(position, reported);
     }
 
     /** Returns whether the report leaves {@code record} in the origin's log. An offset at its maximum ends no epoch. */
