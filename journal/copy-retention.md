@@ -29,6 +29,49 @@ Applying the limits only for a few minutes per hour would lower the exposure, bu
 
 Wrong guesses: that an empty partition constrains nothing (its fence marker is older than every record), and that a temporary value could end in 999 (operators type such values).
 
+### Why no design holds without that ACL
+
+A deployment without it must keep copying, must not fill its disks, and should lose nothing. Without `DeleteRecords`, a `delete` topic has two limits, both per topic, and a segment goes if either is exceeded.
+
+- A finite `retention.ms` expires every record eventually. Let all of the site's workers stop directly after setting it, and let the origin raise its retention. Nothing can lift the limit: no config has a lease,
+  and the only thing that Kafka does for a dead client, an abort marker at the log end, protects no earlier segment. Setting the limit only briefly leaves the same history.
+- `retention.bytes` deletes nothing while nobody appends, but must cover the largest partition. Every other partition then grows to that size. If one of 100 partitions has half of the traffic, the copy reaches 50 times its origin.
+
+So one of the three fails. The time limit fails only after a worker outage of hours together with a raised retention, and the origin still has the records. That case is made visible: `check` fails beforehand,
+and `EarlyExpiryDetector` reports `copy_expired_early` afterwards. It examines only copies with such a limit, because an operator's own `DeleteRecords` on a copy is intended.
+
+A topic policy that caps the retention has no such demand to keep working, so a new copy is refused until an override accepts a limit. Pausing an existing copy would not stop its expiry, so that continues.
+
+## Compaction
+
+An origin changed from `compact` to `delete` while a target was cut off. The target then filled from its peer and compacted records that the origin retains, and `verify` exited with 0, because it accepted every hole that a cleaner had made.
+The same can happen with all links up, in the seconds until the change arrives.
+
+| Option | Verdict |
+|---|---|
+| Take the policy from the peer's list | The peer may not know it either. |
+| Confirm the policy after each fetch, before sending | Exact, but adds a `DescribeConfigs` to the path of every compacted record. Not built. |
+| `cleanup.policy=delete` while the origin is unknown | Kafka Connect and Streams check that policy when they start, which they do in exactly that outage. |
+| A permanent lag of `deletion-delay` | A changelog of 10 MB/s would hold 36 GB more. |
+| **An unlimited lag while the origin's list is not current, and 27 s otherwise** | The cleaner stops at the first dirty segment with a younger timestamp. A takeover's marker has the broker's time, so it protects a whole backlog until a restarted leader has acted. |
+
+What remains is a copy that receives records, but does not get the change before they are 27 s old. `verify` then fails.
+
+Before the change, a copy can remove a superseded record earlier than its origin does. That cannot be prevented: the lag is a config of the topic, an idle partition of the origin may never be cleaned, and waiting for it would leave
+every other partition uncompacted. The origin could have removed that record at any moment, so no consumer can rely on it.
+
+## A deleted origin without a time limit
+
+Its copy stays, and the leader logs that. An erasure, an accident, and a retirement of the origin after its consumers have moved to the copy leave the same logs. The first needs a deletion, and in the other two the copy holds the only records.
+No delay separates them, and 023d4171 documents that the copy stays. It keeps its ACLs, so it is no more readable than its origin was. Deleting the copy is the explicit decision.
+
+## `retention.ms` on a copy cannot equal its origin's
+
+Two checks of 023d4171 compare those numbers, one of them on a tiered copy. A finite value lets the brokers expire records while no worker can learn that the origin retains more, unless they ignore the value.
+An empty `cleanup.policy` does that for local segments. But 3.9.1 and 4.1.0 refuse `DeleteRecords` for such a topic (`Partition.deleteRecordsOnLeader`; 4.4.0 accepts it), and `RemoteLogManager` of 4.4.0 expires
+remote segments by `retention.ms` whatever the policy is. So the tiered check contradicts the rule on every broker, and the other could pass only on new brokers, through a second mechanism that retains nothing more.
+What they protect still holds: a recreation shortens no former record's retention, and tiering configs block no change.
+
 ## Results
 
 One run each, on a small testbed with shared cores, so the times mean nothing.
@@ -47,10 +90,9 @@ before the test removed them. Both tests now fail without it.
 
 ## Remaining
 
-- `DeleteRecords` names no topic ID. A leader that is paused between its last look at the catalog and the request could delete from a copy that was deleted and refilled meanwhile. `verify` would show it.
-- The copy of a deleted topic with unlimited retention stays. A deletion cannot be told from a restore to before the topic's creation unless the origin stores it.
+- `DeleteRecords` names no topic ID. It is sent only within 5 s of a lookup of that ID, and a replaced copy gets no record for 6 s. A leader that is paused between the client's check of that deadline and its socket write could still delete from a refilled copy. Kafka offers no precondition; `verify` would show it.
 - An excluded topic counts as deleted, so its copy expires after the last known retention even if the origin has raised it since.
-- Digest requests take no relay, so a copy grows while only the direct path to its origin is cut.
+- A compacted copy grows while only the direct path to its origin is cut, because a relayed log start comes too seldom to confirm the policy.
 - Without the Delete ACL, the size limit has only a unit test, and no testbed has run the fallback.
 - `verify` cannot tell what a copy with a late `start`, or with a part of its adopted records, has deleted too early. The offset map has the start.
 - An origin still exports its record sizes and its repartition topics, which only a target that runs 023d4171 reads.

@@ -100,8 +100,8 @@ class RecordContentIT extends ThreeSiteTestBase {
         north.sendRecord(new ProducerRecord<>("restricted", "key", largeValue));
         north.setConfig("restricted", "max.message.bytes", "1000");
         north.setConfig("restricted", "cleanup.policy", "compact");
-        north.setConfig("restricted", "min.compaction.lag.ms", "1234");
-        harbor.waitForConfig("north.restricted", "min.compaction.lag.ms", "1234");
+        north.setConfig("restricted", "min.compaction.lag.ms", "123400");
+        harbor.waitForConfig("north.restricted", "min.compaction.lag.ms", "123400");
 
         east.deleteTopic("north.restricted");
 

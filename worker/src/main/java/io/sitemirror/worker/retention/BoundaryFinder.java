@@ -65,13 +65,15 @@ final class BoundaryFinder {
     /**
      * Returns the boundaries of {@code partitions}, which have one origin site. A partition without one keeps all records.
      *
+     * @param route the origin site, or a peer that forwards the request to it
      * @param policies by the copy's name
      */
     Map<TopicPartition, Boundary> findBoundaries(
+            String route,
             List<CopyPartition> partitions,
             Map<String, TrimPolicy> policies,
             BiConsumer<TopicPartition, KafkaException> onFailure) {
-        Map<TopicPartition, Observation> observations = observePartitions(partitions, policies);
+        Map<TopicPartition, Observation> observations = observePartitions(route, partitions, policies);
         Map<TopicPartition, OffsetSpec> specs = new HashMap<>();
         observations.keySet().forEach(partition -> specs.put(partition, OffsetSpec.earliest()));
         Map<TopicPartition, Boundary> boundaries = new HashMap<>();
@@ -120,11 +122,9 @@ final class BoundaryFinder {
 
     /** Returns the partitions of whose records the origin lacks any. */
     private Map<TopicPartition, Observation> observePartitions(
-            List<CopyPartition> partitions, Map<String, TrimPolicy> policies) {
+            String route, List<CopyPartition> partitions, Map<String, TrimPolicy> policies) {
         List<DigestResult> results = context.sites()
-                .sendRequest(
-                        partitions.get(0).copy().origin().site(),
-                        CopyPartition.createRequest(partitions).build())
+                .sendRequest(route, CopyPartition.createRequest(partitions).build())
                 .getResultsList();
         Map<TopicPartition, Observation> observations = new HashMap<>();
         for (int index = 0; index < partitions.size(); index++) {

@@ -58,7 +58,7 @@ final class BoundarySearch {
             reader.readRanges(ranges, new RangeReader.RecordHandler() {
                 @Override
                 public boolean acceptsBatch(TopicPartition partition, LogBatch batch) {
-                    return Objects.requireNonNull(pending.get(partition)).isCopiedBatch(batch);
+                    return isCopiedBatch(Objects.requireNonNull(pending.get(partition)).map, batch);
                 }
 
                 @Override
@@ -85,7 +85,7 @@ final class BoundarySearch {
     }
 
     /** An application that republishes a record into the copy forwards its origin header. */
-    private boolean isCopiedBatch(LogBatch batch) {
+    static boolean isCopiedBatch(OffsetMap map, LogBatch batch) {
         return batch.kind() == LogBatch.Kind.NON_TRANSACTIONAL
                 && (map.hasSinkProducer(batch.producerId())
                         || map.mapsOffset(batch.baseOffset(), batch.lastOffset() + 1));

@@ -6,8 +6,10 @@ import io.sitemirror.worker.topic.CopyRetention;
 import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TrimPolicy;
 import io.sitemirror.worker.verify.DigestService;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -43,11 +45,15 @@ final class CopyTrimmer {
     /** The last failure of this round, by origin site or internal topic. */
     private final Map<String, String> failures = new HashMap<>();
 
+    /** The pairs of a peer and an origin for which a relayed request has failed in this round. */
+    private final Set<List<String>> failedRoutes = new HashSet<>();
+
     private final RetentionContext context;
     private final TrimHistoryStore histories;
     private final PeerProgress peers;
     private final BoundaryFinder finder;
     private final RecordDeleter deleter;
+    private final EarlyExpiryDetector earlyExpiry;
 
     CopyTrimmer(RetentionContext context, TrimHistoryStore histories) {
         this.context = context;
@@ -55,6 +61,7 @@ final class CopyTrimmer {
         peers = new PeerProgress(context);
         finder = new BoundaryFinder(context, histories, peers);
         deleter = new RecordDeleter(context);
+        earlyExpiry = new EarlyExpiryDetector(context);
     }
 
     Result runRound() {
@@ -66,6 +73,8 @@ final class CopyTrimmer {
         Map<Uuid, CopyLimits> limits = new HashMap<>();
         peers.startRound(topicIds);
         finder.startRound(topicIds);
+        earlyExpiry.startRound(topicIds);
+        failedRoutes.clear();
         deleter.checkPermissions(copies.stream()
                 .filter(copy -> policies.containsKey(copy.name()))
                 .toList());
@@ -127,8 +136,14 @@ final class CopyTrimmer {
             List<CopyPartition> trimmed = batch.stream()
                     .filter(partition -> policies.containsKey(partition.copy().name()))
                     .toList();
-            if (!trimmed.isEmpty() && context.sites().isReachable(origin)) {
-                tryStep(origin, () -> boundaries.putAll(trimPartitions(origin, trimmed, policies)));
+            if (!context.sites().isReachable(origin)) {
+                trimThroughPeers(trimmed, policies);
+            } else if (!trimmed.isEmpty()) {
+                tryStep(
+                        origin,
+                        () -> boundaries.putAll(
+                                trimPartitions(origin, trimmed, policies, createFailureHandler(origin))));
+                tryStep(origin, () -> earlyExpiry.checkPartitions(trimmed, deleter::isDenied));
             }
         }
         Set<String> deletableNames = boundaries.entrySet().stream()
@@ -146,10 +161,37 @@ final class CopyTrimmer {
         return limits;
     }
 
+    /** Records still arrive if only the path to their origin is cut. A failure is expected, because the origin may be dark. */
+    private void trimThroughPeers(List<CopyPartition> partitions, Map<String, TrimPolicy> policies) {
+        List<CopyPartition> remaining = new ArrayList<>(partitions);
+        for (String peer : context.config().get().getOtherSites(context.site())) {
+            List<CopyPartition> shared = remaining.stream()
+                    .filter(partition -> peers.getPeers(partition).contains(peer))
+                    .toList();
+            if (shared.isEmpty() || !context.sites().isReachable(peer)) {
+                continue;
+            }
+            String origin = shared.get(0).copy().origin().site();
+            try {
+                if (!failedRoutes.contains(List.of(peer, origin))) {
+                    trimPartitions(peer, shared, policies, createFailureHandler(origin));
+                    remaining.removeAll(Set.copyOf(shared));
+                }
+            } catch (InterruptException e) {
+                throw e;
+            } catch (KafkaException e) {
+                LOG.debug("Site {} relays no log starts of site {}: {}", peer, origin, e.getMessage());
+                failedRoutes.add(List.of(peer, origin));
+            }
+        }
+    }
+
     private Map<TopicPartition, Boundary> trimPartitions(
-            String origin, List<CopyPartition> partitions, Map<String, TrimPolicy> policies) {
-        Map<TopicPartition, Boundary> boundaries =
-                finder.findBoundaries(partitions, policies, createFailureHandler(origin));
+            String route,
+            List<CopyPartition> partitions,
+            Map<String, TrimPolicy> policies,
+            BiConsumer<TopicPartition, KafkaException> onFailure) {
+        Map<TopicPartition, Boundary> boundaries = finder.findBoundaries(route, partitions, policies, onFailure);
         Map<CopyPartition, Long> endOffsets = new HashMap<>();
         for (CopyPartition partition : partitions) {
             Boundary boundary = boundaries.get(partition.getTopicPartition());
@@ -157,7 +199,7 @@ final class CopyTrimmer {
                 endOffsets.put(partition, boundary.endOffset());
             }
         }
-        deleter.deleteRecords(endOffsets, createFailureHandler(origin));
+        deleter.deleteRecords(endOffsets, onFailure);
         return boundaries;
     }
 

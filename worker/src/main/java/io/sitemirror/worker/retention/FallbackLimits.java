@@ -3,6 +3,7 @@ package io.sitemirror.worker.retention;
 import io.sitemirror.worker.offsetsync.map.OffsetMap;
 import io.sitemirror.worker.retention.BoundaryFinder.Boundary;
 import io.sitemirror.worker.topic.AdoptedPrefix;
+import io.sitemirror.worker.topic.CopyConfigs;
 import io.sitemirror.worker.topic.CopyLimits;
 import io.sitemirror.worker.topic.RemoteTopic;
 import java.time.Duration;
@@ -165,7 +166,9 @@ final class FallbackLimits {
         if (copy.origin().isTiered() || !logSizes.keySet().containsAll(listPartitions(copy))) {
             return 0;
         }
-        double keptBytes = (double) copy.origin().getRetentionBytes();
+        // An origin exceeds its limit by up to a segment, whatever the sizes of its records are.
+        double keptBytes = (double) copy.origin().getRetentionBytes()
+                + CopyConfigs.getSegmentBytes(copy.origin().configs());
         long maxLogBytes = 0;
         for (TopicPartition partition : listPartitions(copy)) {
             Boundary boundary = boundaries.getOrDefault(partition, new Boundary(0, 0));

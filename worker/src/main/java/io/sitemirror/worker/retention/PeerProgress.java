@@ -151,7 +151,7 @@ final class PeerProgress {
                 : new CopyEnd(result.getTopicId(), result.getCopiedEndOffset(), result.getLastRecordOffset());
     }
 
-    private List<String> getPeers(CopyPartition partition) {
+    List<String> getPeers(CopyPartition partition) {
         return listPeers(
                 context.config().get(), context.site(), partition.copy().origin());
     }

@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.AuthorizationException;
@@ -46,27 +47,19 @@ final class RecordDeleter {
 
     /** Deletes the records below {@code endOffsets}. A denial is no failure. */
     void deleteRecords(Map<CopyPartition, Long> endOffsets, BiConsumer<TopicPartition, KafkaException> onFailure) {
-        Map<String, Uuid> topicIds = new HashMap<>();
-        Map<TopicPartition, Long> requestedOffsets = new HashMap<>();
-        endOffsets.forEach((partition, endOffset) -> {
-            // The request names no topic ID, and the offsets are wrong for a copy that has been created again.
-            RemoteTopic current =
-                    context.catalog().get().remoteTopics().get(partition.copy().name());
-            if (current != null && current.topicId().equals(partition.copy().topicId())) {
-                topicIds.put(current.name(), current.topicId());
-                requestedOffsets.put(partition.getTopicPartition(), endOffset);
-            }
-        });
+        Map<TopicIdPartition, Long> requestedOffsets = new HashMap<>();
+        endOffsets.forEach((partition, endOffset) -> requestedOffsets.put(
+                new TopicIdPartition(partition.copy().topicId(), partition.getTopicPartition()), endOffset));
         context.admin()
                 .deleteRecords(requestedOffsets, (partition, failure) -> {
                     if (failure instanceof AuthorizationException) {
-                        setPermitted(topicIds.getOrDefault(partition.topic(), Uuid.ZERO_UUID), false);
+                        setPermitted(partition.topicId(), false);
                     } else if (!(failure instanceof PolicyViolationException)) {
                         // A policy violation means that the copy is only compacted, until the leader has altered it.
-                        onFailure.accept(partition, failure);
+                        onFailure.accept(partition.topicPartition(), failure);
                     }
                 })
-                .forEach(partition -> setPermitted(topicIds.getOrDefault(partition.topic(), Uuid.ZERO_UUID), true));
+                .forEach(partition -> setPermitted(partition.topicId(), true));
     }
 
     private void setPermitted(Uuid topicId, boolean permitted) {

@@ -144,7 +144,6 @@ public final class RetentionService implements AutoCloseable {
         }
         boolean compactionPostponed = origin.isCompacted()
                 && (result.laggingTopicIds().contains(topicId)
-                        || !context.sites().isReachable(origin.site())
                         || !PeerProgress.listPeers(config, context.site(), origin).stream()
                                 .allMatch(context.sites()::isReachable));
         return compactionPostponed

@@ -86,6 +86,7 @@ public final class CopyConfigs {
         limitSegmentAge(expected, retention.getRetentionMs());
         expected.putAll(inputs.overrides());
         expected.putAll(retention.toConfigs());
+        raiseMaxCompactionLag(inputs, expected);
         // Batches arrive in their origin's codec. A broker that recompresses them can alter or reject records.
         expected.keySet().removeIf(name -> name.startsWith("compression."));
         expected.put(TopicConfig.COMPRESSION_TYPE_CONFIG, "producer");
@@ -119,6 +120,15 @@ public final class CopyConfigs {
         return expected;
     }
 
+    /** Brokers reject a maximum lag below the minimum. */
+    private static void raiseMaxCompactionLag(CopyInputs inputs, Map<String, String> expected) {
+        long minLagMs = getNumber(expected, TopicConfig.MIN_COMPACTION_LAG_MS_CONFIG, 0);
+        if (!inputs.overrides().containsKey(TopicConfig.MAX_COMPACTION_LAG_MS_CONFIG)
+                && getNumber(expected, TopicConfig.MAX_COMPACTION_LAG_MS_CONFIG, Long.MAX_VALUE) < minLagMs) {
+            expected.put(TopicConfig.MAX_COMPACTION_LAG_MS_CONFIG, Long.toString(minLagMs));
+        }
+    }
+
     /** Brokers reject a tiered topic whose local limit exceeds its total limit. The value -2 makes them equal. */
     private static void limitLocalRetention(
             CopyInputs inputs, Map<String, String> expected, String localName, String totalName) {
@@ -144,7 +154,7 @@ public final class CopyConfigs {
         }
     }
 
-    static long getSegmentBytes(Map<String, String> configs) {
+    public static long getSegmentBytes(Map<String, String> configs) {
         return getSize(configs, TopicConfig.SEGMENT_BYTES_CONFIG, DEFAULT_SEGMENT_BYTES);
     }
 

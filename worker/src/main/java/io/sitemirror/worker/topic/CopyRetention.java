@@ -48,6 +48,12 @@ public final class CopyRetention {
      */
     public static final Duration TIMESTAMP_MARGIN = Duration.ofMinutes(10);
 
+    /**
+     * The time within which a copy follows an origin that stops compacting, or pauses its compaction. The brokers compact
+     * no younger record, and none after a younger fence marker. The last digits are those of a temporary limit.
+     */
+    public static final Duration MIN_COMPACTION_LAG = Duration.ofMillis(27_317);
+
     private final CopyInputs inputs;
     private final Map<String, String> requestedConfigs;
     private final Map<String, Long> originLimits = new HashMap<>();
@@ -93,6 +99,19 @@ public final class CopyRetention {
                 .toList();
     }
 
+    /** Returns whether the brokers should compact nothing, but reject the necessary lag. */
+    public boolean isCompactionEnforced() {
+        return inputs.limits().isCompactionPaused()
+                && followsOriginsCompaction()
+                && !inputs.overrides().containsKey(MAX_COMPACTION_LAG_MS_CONFIG)
+                && !RetentionValues.isTrimmedValue(selectCompactionLagMs());
+    }
+
+    /** Returns whether {@code configs} are those of {@link CopyLimits#withCompactionPaused}. */
+    public static boolean isCompactionPaused(Map<String, String> configs) {
+        return RetentionValues.isTrimmedValue(parseLimit(configs, MIN_COMPACTION_LAG_MS_CONFIG));
+    }
+
     /** Returns whether local disks hold all that the origin keeps in tiered storage, without an override that says so. */
     public boolean lacksTieredStorage() {
         return isTiered(inputs.origin().configs())
@@ -126,6 +145,13 @@ public final class CopyRetention {
     /** Returns whether {@code value} is a limit that workers have raised, and lower again if the brokers reject it. */
     public static boolean isRaisedLimit(String name, String value) {
         return NAMES.contains(name) && RetentionValues.isWorkerValue(NumberUtils.toLong(value));
+    }
+
+    /** Returns whether the brokers delete old records of a topic with {@code configs}. */
+    public static boolean hasExpiryLimit(Map<String, String> configs) {
+        return EXPIRY_NAMES.stream()
+                .mapToLong(name -> parseLimit(configs, name))
+                .anyMatch(limit -> limit != UNLIMITED && !RetentionValues.isTrimmedValue(limit));
     }
 
     /** Returns replacements for the raised limits in {@code currentConfigs}, with which a copy needs no worker. */
@@ -204,17 +230,31 @@ public final class CopyRetention {
                 : RetentionValues.encodeTrimmedLimit(keptLimits.getOrDefault(RETENTION_BYTES_CONFIG, 0L));
     }
 
-    /** Brokers reject a minimum lag above the maximum. */
     private long selectCompactionLagMs() {
         long limit = getLimit(MIN_COMPACTION_LAG_MS_CONFIG);
-        long maxLagMs = CopyConfigs.getNumber(requestedConfigs, MAX_COMPACTION_LAG_MS_CONFIG, UNLIMITED);
+        if (!followsOriginsCompaction() || inputs.rejectedNames().contains(MIN_COMPACTION_LAG_MS_CONFIG)) {
+            return limit;
+        }
+        // Brokers reject a minimum lag above the maximum, which is raised with it where that is allowed.
+        boolean maxLagRejected = inputs.rejectedNames().contains(MAX_COMPACTION_LAG_MS_CONFIG);
+        long maxLagMs = CopyConfigs.getNumber(
+                maxLagRejected ? inputs.currentConfigs() : requestedConfigs, MAX_COMPACTION_LAG_MS_CONFIG, UNLIMITED);
+        boolean maxLagFixed = maxLagMs != UNLIMITED
+                && (maxLagRejected || inputs.overrides().containsKey(MAX_COMPACTION_LAG_MS_CONFIG));
+        if (inputs.limits().isCompactionPaused() && !maxLagFixed) {
+            return RetentionValues.encodeTrimmedLimit(keptLimits.getOrDefault(MIN_COMPACTION_LAG_MS_CONFIG, 0L));
+        }
         long lagMs = Math.min(inputs.limits().compactionLagMs(), maxLagMs - RetentionValues.SUFFIX_MODULUS);
+        if (!maxLagFixed || maxLagMs >= MIN_COMPACTION_LAG.toMillis()) {
+            lagMs = Math.max(lagMs, MIN_COMPACTION_LAG.toMillis());
+        }
+        return lagMs > limit ? RetentionValues.encodeTemporaryLimit(lagMs) : limit;
+    }
+
+    private boolean followsOriginsCompaction() {
         return isCompacted()
-                        && lagMs > limit
-                        && !inputs.overrides().containsKey(MIN_COMPACTION_LAG_MS_CONFIG)
-                        && !inputs.rejectedNames().contains(MIN_COMPACTION_LAG_MS_CONFIG)
-                ? RetentionValues.encodeTemporaryLimit(lagMs)
-                : limit;
+                && !inputs.overrides().containsKey(CLEANUP_POLICY_CONFIG)
+                && !inputs.overrides().containsKey(MIN_COMPACTION_LAG_MS_CONFIG);
     }
 
     private boolean isCompacted() {

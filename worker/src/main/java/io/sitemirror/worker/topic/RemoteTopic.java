@@ -12,7 +12,7 @@ import org.apache.kafka.common.Uuid;
  * @param maxMessageBytes the local topic's {@code max.message.bytes}
  * @param exported false if the origin deleted or excluded the topic, or is no longer configured
  * @param adoptedPrefixes what another replicator wrote, by partition index
- * @param aclsMissing whether copying waits, because the local ACLs or broker timeouts would disclose or duplicate records
+ * @param aclsMissing whether copying waits, because the local cluster would disclose, duplicate or compact records
  */
 public record RemoteTopic(
         OriginTopic origin,

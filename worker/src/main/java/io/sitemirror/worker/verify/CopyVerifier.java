@@ -13,6 +13,7 @@ import io.sitemirror.worker.proto.DigestResponse;
 import io.sitemirror.worker.proto.DigestResult;
 import io.sitemirror.worker.topic.AdoptedPrefix;
 import io.sitemirror.worker.topic.CopyRetention;
+import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -27,6 +28,7 @@ import java.util.stream.IntStream;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.TopicConfig;
 
 /** Reads the copies of one origin and compares them with it. Only digests cross the link. */
 public final class CopyVerifier {
@@ -151,9 +153,9 @@ public final class CopyVerifier {
                 || (!copy.history().lateStart()
                         && topics.getRule(copy.origin().name()).start().equals(StartPosition.EARLIEST));
         // Only an override or an exclusion lets a copy delete records that its origin retains.
-        boolean deletionAllowed = !copy.exported()
-                || CopyRetention.EXPIRY_NAMES.stream()
-                        .anyMatch(topics.getOverrides(site, copy.origin().name())::containsKey);
+        Map<String, String> overrides = topics.getOverrides(site, copy.origin().name());
+        boolean deletionAllowed =
+                !copy.exported() || CopyRetention.EXPIRY_NAMES.stream().anyMatch(overrides::containsKey);
         long firstOffset;
         if ((prefixDeleted || logStartOffset > adoptedEndOffset) && deletionAllowed) {
             firstOffset = PartitionComparison.UNKNOWN_OFFSET;
@@ -162,7 +164,13 @@ public final class CopyVerifier {
         } else {
             firstOffset = startsAtEarliest ? 0 : PartitionComparison.UNKNOWN_OFFSET;
         }
-        return new PartitionComparison(entry.partition(), copy.origin().name(), firstOffset, adoptedEndOffset, report);
+        return new PartitionComparison(
+                entry.partition(),
+                copy.origin().name(),
+                firstOffset,
+                adoptedEndOffset,
+                OriginTopic.isCompactionPolicy(overrides.getOrDefault(TopicConfig.CLEANUP_POLICY_CONFIG, "")),
+                report);
     }
 
     private PartitionComparison getComparison(TopicPartition partition) {
@@ -231,11 +239,6 @@ public final class CopyVerifier {
                 comparePendingRanges();
             }
             return true;
-        }
-
-        @Override
-        public void handleCompactedOffsets(TopicPartition partition) {
-            getComparison(partition).markCompacted();
         }
     }
 }

@@ -28,7 +28,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Serves {@link Service#DIGESTS}. A command asks a worker of its own site, which forwards the request to the origin, so
- * that the traffic is inside the link's budget.
+ * that the traffic is inside the link's budget. A worker also forwards the requests for log starts of a site that cannot reach the origin.
  */
 public final class DigestService implements AutoCloseable {
     public static final int VERSION = 1;
@@ -117,6 +117,21 @@ public final class DigestService implements AutoCloseable {
         return CompletableFuture.failedFuture(new IOException(reason));
     }
 
+    private boolean mayRelayRequest(String peerSite, DigestRequest request) {
+        return membership.isSiteReachable(request.getOriginSite())
+                && isLogStartRequest(config.get(), site, peerSite, request);
+    }
+
+    /** Returns whether {@code request} reads no record, and names only topics that both {@code relaySite} and {@code peerSite} copy. */
+    static boolean isLogStartRequest(MirrorConfig config, String relaySite, String peerSite, DigestRequest request) {
+        String origin = request.getOriginSite();
+        return !origin.equals(peerSite)
+                && request.getRangesList().stream()
+                        .allMatch(range -> range.getEndOffset() == 0
+                                && config.hasFlow(origin, peerSite, range.getTopic())
+                                && config.hasFlow(origin, relaySite, range.getTopic()));
+    }
+
     private CompletableFuture<byte[]> handleRequest(String peerSite, DigestRequest request) {
         if (request.getVersion() != VERSION || request.getRangesCount() > MAX_RANGES_PER_REQUEST) {
             return refuseRequest("Expected version %d with at most %d ranges, found version %d with %d"
@@ -138,7 +153,7 @@ public final class DigestService implements AutoCloseable {
                     readerThread);
         }
         SiteAssignment origin = membership.getAssignments().get().get(request.getOriginSite());
-        if (origin == null || !peerSite.equals(site)) {
+        if (origin == null || !(peerSite.equals(site) || mayRelayRequest(peerSite, request))) {
             return refuseRequest("Site " + site + " has no route to site " + request.getOriginSite());
         }
         return Requests.send(

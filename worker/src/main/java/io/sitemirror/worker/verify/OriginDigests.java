@@ -57,7 +57,10 @@ final class OriginDigests implements RangeReader.RecordHandler {
             OriginTopic topic = exportedTopics.get(state.range.getTopic());
             int partition = state.range.getPartition();
             if (topic != null && partition >= 0 && partition < topic.partitionCount()) {
-                state.result.setTopicId(topic.topicId().toString()).setCompacted(topic.isCompacted());
+                state.result
+                        .setTopicId(topic.topicId().toString())
+                        .setCompacted(topic.isCompacted())
+                        .setCompactionDisabled(!topic.isCompacted());
                 digests.exportedRanges.put(new TopicPartition(topic.name(), partition), state);
             }
         }

@@ -31,6 +31,7 @@ final class PartitionComparison {
     private final TopicPartition partition;
     private final String originTopic;
     private final long adoptedEndOffset;
+    private final boolean compactedByOverride;
     private final VerificationReport report;
     private @Nullable OriginHeader lastHeader;
     private long firstOffset;
@@ -46,24 +47,26 @@ final class PartitionComparison {
     private final Map<String, Long> formerEndOffsets = new HashMap<>();
 
     private long trailingOffsets;
-    private boolean pendingRangeCompacted;
     private boolean endsAfterOrigin;
     private boolean hasReplacedOrigin;
 
     /**
      * @param firstOffset the origin offset from which the copy must be complete, or {@link #UNKNOWN_OFFSET}
      * @param adoptedEndOffset the local offset up to which another replicator has written
+     * @param compactedByOverride whether {@code topics.overrides} compacts the copy, whatever its origin does
      */
     PartitionComparison(
             TopicPartition partition,
             String originTopic,
             long firstOffset,
             long adoptedEndOffset,
+            boolean compactedByOverride,
             VerificationReport report) {
         this.partition = partition;
         this.originTopic = originTopic;
         this.firstOffset = firstOffset;
         this.adoptedEndOffset = adoptedEndOffset;
+        this.compactedByOverride = compactedByOverride;
         this.report = report;
         unmatched = new UnmatchedRecords(partition, report);
     }
@@ -114,11 +117,6 @@ final class PartitionComparison {
                 header.offset(),
                 headers.subList(0, headers.size() - GapHeader.countAddedHeaders(record.headers()))));
         pendingEpochs.add(header.leaderEpoch());
-    }
-
-    /** Notes that the copy's log lacks offsets before its next record, whatever its {@code cleanup.policy} is now. */
-    void markCompacted() {
-        pendingRangeCompacted = true;
     }
 
     /** Extends the last range to {@code originEndOffset}, unless it is unknown where a copy without records starts. */
@@ -178,7 +176,6 @@ final class PartitionComparison {
         if (lastHeader != null) {
             firstOffset = getEndOffset();
         }
-        pendingRangeCompacted &= pendingRecords.isEmpty();
         pendingRecords.clear();
         pendingEpochs.clear();
         if (!sameTopic && lastHeader != null && requiredEndOffset > 0) {
@@ -230,7 +227,7 @@ final class PartitionComparison {
                 }
                 copyIndex++;
             } else if (offset >= confirmedEndOffset) {
-                if (result.getCompacted() || pendingRangeCompacted) {
+                if (compactedByOverride || (result.getCompacted() && !result.getCompactionDisabled())) {
                     compactedKeys.addRecordAbsentFromCopy(originRecord);
                 } else {
                     unmatched.addMissing(offset);

@@ -84,6 +84,33 @@ class CopyTrimmerIT {
         assertThat(harbor.trimAfter(DELAY)).isEqualTo(30);
     }
 
+    @Test
+    void followsTheLogStartThroughAPeerWhileOnlyThePathToTheOriginIsCut() {
+        harbor.copyRecords(0, 100);
+        harbor.originStartOffset = 40;
+        harbor.unreachableSites = Set.of("north");
+        for (int round = 0; round < 3; round++) {
+            assertThat(harbor.trimAfter(DELAY)).isZero();
+        }
+        assertThat(harbor.problems.getProblems()).isEmpty();
+
+        harbor.peerReachesOrigin = true;
+        harbor.trimAfter(Duration.ZERO);
+
+        assertThat(harbor.trimAfter(DELAY)).isEqualTo(40);
+    }
+
+    @Test
+    void leaderWithAStaleCatalogDeletesNothingFromACopyThatWasCreatedAgain() {
+        harbor.copyRecords(0, 100);
+        harbor.originStartOffset = 40;
+        harbor.trimAfter(Duration.ZERO);
+
+        harbor.replaceCopy(100);
+
+        assertThat(harbor.trimAfter(DELAY)).isZero();
+    }
+
     /** Every third origin offset is a marker, so the offset map has evicted most ranges. */
     @ParameterizedTest
     @CsvSource({"1, 1", "4502, 3002", "4503, 3002", "10000, 6667"})
@@ -247,10 +274,8 @@ class CopyTrimmerIT {
         harbor.resumePeer();
         harbor.trimAfter(Duration.ZERO);
         assertThat(harbor.getLimits()).isEqualTo(CopyLimits.NONE);
-        for (String site : Set.of("north", "east")) {
-            harbor.unreachableSites = Set.of(site);
-            assertThat(harbor.getLimits()).isEqualTo(postponed);
-        }
+        harbor.unreachableSites = Set.of("east");
+        assertThat(harbor.getLimits()).isEqualTo(postponed);
     }
 
     @Test
@@ -310,9 +335,36 @@ class CopyTrimmerIT {
         harbor.applyLimits();
         await().until(() -> harbor.getStartOffset() >= 2);
         assertThat(harbor.getStartOffset()).isEqualTo(2);
+        harbor.trimAfter(Duration.ZERO);
+        assertThat(harbor.problems.getProblems()).extracting(Problem::kind).containsExactly("copy_deletion_denied");
 
         harbor.unreachableSites = Set.of("north");
         assertThat(harbor.getLimits()).isEqualTo(CopyLimits.NONE);
+    }
+
+    /** A limit stays in force without a worker, while the origin raises its retention. */
+    @ParameterizedTest
+    @CsvSource({"true, 2", "false, 2", "true, 4"})
+    void reportsRecordsThatTheBrokersHaveExpiredBeforeTheOrigin(boolean lacksDeleteAcl, int expiredCount) {
+        for (int index = 0; index < 4; index++) {
+            harbor.copyLargeRecord(Duration.ofDays(index < expiredCount ? 30 : 1), 700_000);
+        }
+        String derivedValue = harbor.getConfig("retention.ms");
+        harbor.setConfigs(Map.of("retention.ms", Long.toString(RETENTION.toMillis())));
+        await().until(() -> harbor.getStartOffset() == expiredCount);
+        if (lacksDeleteAcl) {
+            harbor.denyDeletion();
+            harbor.setConfigs(Map.of("retention.ms", derivedValue));
+        }
+        harbor.originStartOffset = 1;
+
+        harbor.trimAfter(Duration.ZERO);
+
+        assertThat(harbor.problems.getProblems())
+                .filteredOn(problem -> !problem.kind().equals("copy_deletion_denied"))
+                .singleElement()
+                .returns("copy_expired_early", Problem::kind)
+                .matches(problem -> problem.cause().contains("below origin offset " + expiredCount));
     }
 
     @Test

@@ -16,10 +16,10 @@ class FallbackLimitsTest {
     private static final TopicPartition TRIMMED = new TopicPartition("north.orders", 0);
     private static final TopicPartition UNTRIMMED = new TopicPartition("north.orders", 1);
 
-    /** The origin's limit is 100 MiB. The first partition has 10,000 offsets of 1 MiB, and the second must keep everything. */
+    /** The origin's limit is 100 MiB, in segments of 200 MiB. The first partition has 10,000 offsets of 1 MiB, and the second must keep everything. */
     @ParameterizedTest
     @CsvSource({
-        "9950, 1, false, 456",
+        "9950, 1, false, 856",
         "9000, 1, false, 2256",
         "9000, 3000, false, 6256",
         "1000, 1, false, 0",
@@ -32,7 +32,13 @@ class FallbackLimitsTest {
                 "orders",
                 Uuid.ONE_UUID,
                 2,
-                Map.of("retention.bytes", Long.toString(100 * MIB), "remote.storage.enable", Boolean.toString(tiered)));
+                Map.of(
+                        "retention.bytes",
+                        Long.toString(100 * MIB),
+                        "segment.bytes",
+                        Long.toString(200 * MIB),
+                        "remote.storage.enable",
+                        Boolean.toString(tiered)));
 
         long limit = FallbackLimits.computeSizeLimit(
                 new RemoteTopic(origin, TRIMMED.topic(), Uuid.ONE_UUID, 2, 0, true),

@@ -66,6 +66,7 @@ final class TrimmerFixture implements AutoCloseable, RetentionContext.Sites {
     KafkaException originFailure;
     AdoptedPrefix prefix;
     boolean exported = true;
+    boolean peerReachesOrigin;
     long originStartOffset;
     long clockMs = System.currentTimeMillis();
 
@@ -134,6 +135,13 @@ final class TrimmerFixture implements AutoCloseable, RetentionContext.Sites {
         return getResult(admin.listOffsets(Map.of(partition, OffsetSpec.earliest()))
                         .partitionResult(partition))
                 .offset();
+    }
+
+    /** Replaces the copy by a topic with {@code recordCount} records, of which the catalog has not learnt. */
+    void replaceCopy(int recordCount) {
+        getResult(admin.deleteTopics(List.of(partition.topic())).all());
+        await().ignoreExceptions().until(() -> TestTopics.createTopic(admin, partition.topic(), 1) != null);
+        republishRecords(0, recordCount);
     }
 
     void setConfigFile(String additionalYaml) {
@@ -228,8 +236,14 @@ final class TrimmerFixture implements AutoCloseable, RetentionContext.Sites {
 
     @Override
     public DigestResponse sendRequest(String site, DigestRequest request) {
-        assertThat(request.getRangesList()).singleElement().matches(range -> range.getEndOffset() == 0);
-        assertThat(site).isEqualTo(request.getCopyEnds() ? "east" : "north").isNotIn(unreachableSites);
+        assertThat(request.getRangesList()).hasSize(1);
+        boolean relayed = !request.getCopyEnds() && unreachableSites.contains("north");
+        assertThat(site)
+                .isEqualTo(request.getCopyEnds() || relayed ? "east" : "north")
+                .isNotIn(unreachableSites);
+        if (relayed && !peerReachesOrigin) {
+            throw new KafkaException("Site east has no route to site north");
+        }
         DigestResult.Builder answer = DigestResult.newBuilder();
         if (request.getCopyEnds()) {
             answer.mergeFrom(PeerProgress.describeCopyEnd(pausedPeerMap == null ? map : pausedPeerMap));
@@ -239,6 +253,10 @@ final class TrimmerFixture implements AutoCloseable, RetentionContext.Sites {
             answer.setTopicId(answeredTopicId.toString())
                     .setLogStartOffset(originStartOffset)
                     .setLastStableOffset(map.progress().originEnd().offset());
+            LongStream.range(
+                            Math.max(originStartOffset, request.getRanges(0).getFirstOffset()),
+                            request.getRanges(0).getEndOffset())
+                    .forEach(offset -> answer.addRecordsBuilder().setOffset(offset));
         }
         return DigestResponse.newBuilder().addResults(answer).build();
     }

@@ -15,6 +15,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class CopyConfigsTest {
     private static final String TRIMMED = "7310000000000000";
     private static final Map<String, String> HOUR = Map.of("retention.ms", "3600000");
+    private static final Map<String, String> QUICKLY_COMPACTED =
+            Map.of("cleanup.policy", "compact", "min.compaction.lag.ms", "0", "max.compaction.lag.ms", "100");
     private static final Map<String, String> TIERED_CONFIGS = Map.of(
             "remote.storage.enable",
             "true",
@@ -151,6 +153,48 @@ class CopyConfigsTest {
                         false,
                         Set.of())))
                 .containsEntry("min.compaction.lag.ms", "57317");
+    }
+
+    @Test
+    void compactionWaitsUntilAChangeOfTheOriginsPolicyHasArrived() {
+        assertThat(deriveNewConfigs(QUICKLY_COMPACTED))
+                .containsEntry("min.compaction.lag.ms", "27317")
+                .containsEntry("max.compaction.lag.ms", "27317");
+        assertThat(followOrigin(QUICKLY_COMPACTED, QUICKLY_COMPACTED, Map.of("min.compaction.lag.ms", "0")))
+                .containsEntry("min.compaction.lag.ms", "0")
+                .containsEntry("max.compaction.lag.ms", "100");
+        assertThat(followOrigin(QUICKLY_COMPACTED, QUICKLY_COMPACTED, Map.of("max.compaction.lag.ms", "500")))
+                .containsEntry("min.compaction.lag.ms", "0")
+                .containsEntry("max.compaction.lag.ms", "500");
+    }
+
+    @Test
+    void pausedCompactionExceedsTheMaximumLagAndIsNeverKept() {
+        OriginTopic origin = createOrigin(QUICKLY_COMPACTED);
+        Map<String, String> configs = deriveNewConfigs(QUICKLY_COMPACTED);
+
+        Map<String, String> paused = CopyConfigs.computeExpected(
+                createInputs(configs, origin, CopyLimits.NONE.withCompactionPaused(), false, Set.of()));
+
+        assertThat(paused)
+                .containsEntry("cleanup.policy", "compact")
+                .containsEntry("min.compaction.lag.ms", TRIMMED)
+                .containsEntry("max.compaction.lag.ms", TRIMMED);
+        assertThat(CopyConfigs.computeExpected(createInputs(paused, origin, origin, Map.of())))
+                .isEqualTo(configs);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"min.compaction.lag.ms, true", "max.compaction.lag.ms, true", "segment.ms, false"})
+    void compactionCannotPauseIfTheBrokersRejectALag(String rejectedName, boolean expectedEnforced) {
+        CopyRetention retention = new CopyRetention(createInputs(
+                deriveNewConfigs(QUICKLY_COMPACTED),
+                createOrigin(QUICKLY_COMPACTED),
+                CopyLimits.NONE.withCompactionPaused(),
+                false,
+                Set.of(rejectedName)));
+
+        assertThat(retention.isCompactionEnforced()).isEqualTo(expectedEnforced);
     }
 
     @ParameterizedTest

@@ -205,21 +205,41 @@ class CopyVerifierIT {
         assertThat(listCauses("compact")).containsExactly("origin offset 1 is missing from the copy");
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void acceptsCompactionUnderAnEarlierPolicy(boolean originCompacted) throws Exception {
+    @Test
+    void acceptsAnOriginThatAnEarlierPolicyHasCompacted() throws Exception {
         copyRecords("value", 0, 1, 2, 3, 4);
-        compactTopic(originCompacted ? topic : copy.topic(), () -> {
-            producer.send(createRollingRecord(topic));
-            ProducerRecord<String, String> record = createRollingRecord(copy.topic());
-            record.headers().add(OriginHeader.KEY, new OriginHeader(topicId, 0, 5).encode());
-            producer.send(record);
-        });
+        compactTopic(topic, this::rollSegments);
 
         VerificationReport report = verifyCopy("delete");
 
         assertThat(report.getDifferences()).isEmpty();
         assertThat(report.getIdenticalRecords()).isEqualTo(5);
+    }
+
+    @Test
+    void namesARecordThatOnlyTheCopyHasCompactedUnlessAnOverrideAllowsIt() throws Exception {
+        copyRecords("value", 0, 1, 2, 3, 4);
+        compactTopic(copy.topic(), this::rollSegments);
+
+        assertThat(listCauses("delete")).containsExactly("origin offset 0 is missing from the copy");
+        assertThat(listCauses("compact")).isEmpty();
+        OriginTopic origin = new OriginTopic("east", topic, topicId, 1, Map.of());
+        MirrorConfig config = TestConfigs.createThreeSites(
+                "topics: {overrides: [{pattern: '.*', configs: {cleanup.policy: compact}}]}");
+        assertThat(new CopyVerifier("harbor", "east", createOrigin(clients, origin), () -> true, progress -> {})
+                        .verifyCopies(clients, config.topics(), List.of(createCopy(origin)))
+                        .isVerified())
+                .isTrue();
+    }
+
+    @Test
+    void earlierCompactionOfTheOriginExcusesNoRecordThatItRetains() throws Exception {
+        copyRecords("value", 1, 3, 4);
+        compactTopic(topic, this::rollSegments);
+        producer.send(createRecord(topic, 0, "value")).get();
+        copyRecord("a", "value", 0, 6);
+
+        assertThat(listCauses("delete")).containsExactly("origin offset 2 is missing from the copy");
     }
 
     @Test
@@ -379,6 +399,13 @@ class CopyVerifierIT {
                 new ProducerRecord<>(topicName, 0, timestamp, KEYS.get(originOffset), value);
         record.headers().add("trace", "1".getBytes(UTF_8));
         return record;
+    }
+
+    private void rollSegments() {
+        producer.send(createRollingRecord(topic));
+        ProducerRecord<String, String> record = createRollingRecord(copy.topic());
+        record.headers().add(OriginHeader.KEY, new OriginHeader(topicId, 0, 5).encode());
+        producer.send(record);
     }
 
     /** Returns a record that is more than {@code segment.ms} later than the others. */

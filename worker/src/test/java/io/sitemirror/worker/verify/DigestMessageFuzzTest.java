@@ -58,7 +58,7 @@ public class DigestMessageFuzzTest {
 
     private static VerificationReport applyResults(List<DigestResult> results) {
         VerificationReport report = new VerificationReport("north");
-        PartitionComparison comparison = new PartitionComparison(PARTITION, TOPIC.name(), 0, 0, report);
+        PartitionComparison comparison = new PartitionComparison(PARTITION, TOPIC.name(), 0, 0, false, report);
         RecordHasher hasher = new RecordHasher();
         long offset = 0;
         for (DigestResult result : results) {

@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -29,8 +30,10 @@ import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.CreateTopicsOptions;
 import org.apache.kafka.clients.admin.CreateTopicsResult;
 import org.apache.kafka.clients.admin.DeleteRecordsOptions;
+import org.apache.kafka.clients.admin.DeletedRecords;
 import org.apache.kafka.clients.admin.DescribeConfigsOptions;
 import org.apache.kafka.clients.admin.DescribeLogDirsOptions;
+import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsResult;
 import org.apache.kafka.clients.admin.NewPartitions;
@@ -42,12 +45,14 @@ import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
@@ -326,21 +331,55 @@ public final class TopicAdmin {
         });
     }
 
-    /** Deletes the records below {@code endOffsets}, and returns the partitions for which that succeeded. */
-    public Set<TopicPartition> deleteRecords(
-            Map<TopicPartition, Long> endOffsets, BiConsumer<TopicPartition, KafkaException> onFailure) {
-        return sendInBatches(
-                        endOffsets.keySet(),
-                        onFailure,
-                        batch -> admin.deleteRecords(
-                                        batch.stream()
-                                                .collect(Collectors.toMap(
-                                                        partition -> partition,
-                                                        partition -> RecordsToDelete.beforeOffset(
-                                                                endOffsets.getOrDefault(partition, 0L)))),
-                                        new DeleteRecordsOptions().timeoutMs(DESCRIBE_TIMEOUT_MS))
-                                .lowWatermarks())
+    /**
+     * Deletes the records below {@code endOffsets}, and returns the partitions for which that succeeded. The request names no
+     * topic ID, so it is sent only within {@link #DESCRIBE_TIMEOUT_MS} of a lookup that returns the expected one.
+     */
+    public Set<TopicIdPartition> deleteRecords(
+            Map<TopicIdPartition, Long> endOffsets, BiConsumer<TopicIdPartition, KafkaException> onFailure) {
+        return sendInBatches(endOffsets.keySet(), onFailure, batch -> requestDeletion(batch, endOffsets, onFailure))
                 .keySet();
+    }
+
+    private Map<TopicIdPartition, KafkaFuture<DeletedRecords>> requestDeletion(
+            List<TopicIdPartition> partitions,
+            Map<TopicIdPartition, Long> endOffsets,
+            BiConsumer<TopicIdPartition, KafkaException> onFailure) {
+        long startNanos = System.nanoTime();
+        Map<String, KafkaFuture<TopicDescription>> descriptions = admin.describeTopics(
+                        partitions.stream().map(TopicIdPartition::topic).collect(Collectors.toSet()),
+                        new DescribeTopicsOptions().timeoutMs(DESCRIBE_TIMEOUT_MS))
+                .topicNameValues();
+        List<TopicIdPartition> confirmed = new ArrayList<>();
+        for (TopicIdPartition partition : partitions) {
+            try {
+                Uuid topicId = getResult(Objects.requireNonNull(descriptions.get(partition.topic())))
+                        .topicId();
+                if (topicId.equals(partition.topicId())) {
+                    confirmed.add(partition);
+                }
+            } catch (ApiException e) {
+                onFailure.accept(partition, e);
+            }
+        }
+        Map<TopicPartition, RecordsToDelete> deletions = confirmed.stream()
+                .collect(Collectors.toMap(
+                        TopicIdPartition::topicPartition,
+                        partition -> RecordsToDelete.beforeOffset(endOffsets.getOrDefault(partition, 0L))));
+        long remainingMs = DESCRIBE_TIMEOUT_MS - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+        if (remainingMs <= 0) {
+            confirmed.forEach(partition -> onFailure.accept(
+                    partition,
+                    new TimeoutException("The lookup of the topic ID took over " + DESCRIBE_TIMEOUT_MS + " ms")));
+            return Map.of();
+        }
+        Map<TopicPartition, KafkaFuture<DeletedRecords>> results = admin.deleteRecords(
+                        deletions, new DeleteRecordsOptions().timeoutMs((int) remainingMs))
+                .lowWatermarks();
+        return confirmed.stream()
+                .collect(Collectors.toMap(
+                        partition -> partition,
+                        partition -> Objects.requireNonNull(results.get(partition.topicPartition()))));
     }
 
     private Map<TopicPartition, Long> listOffsets(

@@ -2,6 +2,7 @@ package io.sitemirror.worker.topic.reconcile;
 
 import io.sitemirror.worker.topic.CopyConfigs;
 import io.sitemirror.worker.topic.CopyInputs;
+import io.sitemirror.worker.topic.CopyLimits;
 import io.sitemirror.worker.topic.CopyRetention;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.admin.ConfigRejection;
@@ -17,6 +18,7 @@ import java.util.function.BiConsumer;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.ApiException;
 
 /** Collects each copy's {@link CopyInputs}, and creates or alters the topic with the resulting configs. */
@@ -34,10 +36,12 @@ final class CopyConfigurator {
     private final TopicConfigCache configCache;
     private final RejectedConfigs rejectedConfigs;
     private final CompactionSuspensions suspensions;
+    private final CompactionPauses pauses;
     private final CopyProblems copyProblems;
 
-    CopyConfigurator(ReconcilerContext context) {
+    CopyConfigurator(ReconcilerContext context, CompactionPauses pauses) {
         this.context = context;
+        this.pauses = pauses;
         configCache = new TopicConfigCache(context);
         rejectedConfigs = new RejectedConfigs(context);
         suspensions = new CompactionSuspensions(context);
@@ -49,16 +53,13 @@ final class CopyConfigurator {
         Durability durability = context.admin()
                 .resolveDurability(context.config().get().replication().factor());
         Map<String, NewTopic> topics = new HashMap<>();
-        origins.forEach((name, origin) -> topics.put(
-                name,
-                durability.defineTopic(
-                        name,
-                        origin.partitionCount(),
-                        deriveConfigs(
-                                        name,
-                                        CopyInputs.forNewCopy(
-                                                origin, getOverrides(origin), rejectedConfigs.getOmittedNames(name)))
-                                .configs())));
+        origins.forEach((name, origin) -> {
+            Derivation derivation = deriveConfigs(
+                    name, CopyInputs.forNewCopy(origin, getOverrides(origin), rejectedConfigs.getOmittedNames(name)));
+            if (copyProblems.admitCopy(name, derivation.retention())) {
+                topics.put(name, durability.defineTopic(name, origin.partitionCount(), derivation.configs()));
+            }
+        });
         Map<String, CreatedCopy> copies = new HashMap<>();
         context.admin()
                 .createTopics(topics, (name, failure) -> {
@@ -91,6 +92,9 @@ final class CopyConfigurator {
             if (!current.isEmpty()) {
                 Map<String, Long> storedLimits = context.store().getState().getKeptLimits(name, copy.topicId());
                 Derivation derivation = deriveConfigs(name, collectInputs(name, copy, current, storedLimits));
+                if (copy.storedOrigin() == null && !copyProblems.admitCopy(name, derivation.retention())) {
+                    return;
+                }
                 Map<String, Long> keptLimits = derivation.retention().getKeptLimits();
                 if (!keptLimits.equals(storedLimits)) {
                     changedLimits.add(new KeptLimits(name, copy.topicId(), keptLimits));
@@ -124,6 +128,19 @@ final class CopyConfigurator {
         return messageLimits;
     }
 
+    /** Returns false, and reports why, if {@code copy} needs its failed update before it receives further records. */
+    boolean admitOutdatedCopy(String name, ExistingCopy copy) {
+        OriginTopic followed = copy.storedOrigin();
+        if (followed == null
+                || !followed.isCompacted()
+                || copy.origin().isCompacted()
+                || getOverrides(copy.origin()).containsKey(TopicConfig.CLEANUP_POLICY_CONFIG)) {
+            return true;
+        }
+        copyProblems.reportObsoleteCompaction(name);
+        return false;
+    }
+
     private void refreshInputs(Map<String, ExistingCopy> copies) {
         rejectedConfigs.expireRejections();
         derivations.keySet().retainAll(copies.keySet());
@@ -139,6 +156,7 @@ final class CopyConfigurator {
 
     private CopyInputs collectInputs(
             String name, ExistingCopy copy, Map<String, String> currentConfigs, Map<String, Long> keptLimits) {
+        CopyLimits limits = context.copyLimits().apply(copy.topicId(), copy.origin());
         return new CopyInputs(
                 copy.origin(),
                 currentConfigs,
@@ -146,7 +164,9 @@ final class CopyConfigurator {
                 followedOrigins.containsKey(copy.topicId()) ? followedOrigins.get(copy.topicId()) : copy.storedOrigin(),
                 keptLimits,
                 getOverrides(copy.origin()),
-                context.copyLimits().apply(copy.topicId(), copy.origin()),
+                copy.origin().isCompacted() && pauses.isPaused(copy.origin().site(), currentConfigs)
+                        ? limits.withCompactionPaused()
+                        : limits,
                 context.store().getState().getRequiredBatchSize(name),
                 context.store().getState().hasRetentionMargin(name),
                 suspensions.getCompaction(name),

@@ -24,6 +24,26 @@ final class CopyProblems {
         nextRefreshNanos = context.nanoClock().getAsLong();
     }
 
+    /** Returns false, and reports why, if the brokers would expire the records of a copy that has received none yet. */
+    boolean admitCopy(String name, CopyRetention retention) {
+        if (retention.getEnforcedNames().isEmpty()) {
+            return true;
+        }
+        reportEnforcedRetention(
+                name, "No record is copied to site " + context.site() + ". " + describeExpiry(retention));
+        return false;
+    }
+
+    void reportObsoleteCompaction(String name) {
+        context.problems()
+                .report(
+                        "copy_retention_enforced",
+                        name,
+                        "No record is copied to site " + context.site()
+                                + ", because the copy's compaction could not be disabled and would remove records that its origin retains.",
+                        "Resolve topic_operation_failed for the copy, or set cleanup.policy in topics.overrides.");
+    }
+
     void reportRetention(String name, CopyRetention retention) {
         if (retention.lacksTieredStorage()) {
             context.problems()
@@ -34,13 +54,11 @@ final class CopyProblems {
                             "Enable tiered storage at this site, or set retention.ms in topics.overrides.");
         }
         if (!retention.getEnforcedNames().isEmpty()) {
-            context.problems()
-                    .report(
-                            "copy_retention_enforced",
-                            name,
-                            "The brokers reject an unlimited " + String.join(" and ", retention.getEnforcedNames())
-                                    + ", so they can delete records of the copy that its origin retains.",
-                            "Exempt the copies from the topic policy's limit, or set a limit in topics.overrides.");
+            reportEnforcedRetention(name, describeExpiry(retention));
+        } else if (retention.isCompactionEnforced()) {
+            reportEnforcedRetention(
+                    name,
+                    "The origin's cleanup.policy is unknown, but a limit on the compaction lag keeps the copy's compaction from pausing.");
         } else if (!retention.getKeptConfigs().isEmpty()) {
             context.problems()
                     .report(
@@ -79,6 +97,20 @@ final class CopyProblems {
                                     + " Add replicas to existing copies and internal topics, and raise their"
                                     + " min.insync.replicas.");
         }
+    }
+
+    private static String describeExpiry(CopyRetention retention) {
+        return "The brokers reject an unlimited " + String.join(" and ", retention.getEnforcedNames())
+                + ", so they can delete records of the copy that its origin retains.";
+    }
+
+    private void reportEnforcedRetention(String name, String cause) {
+        context.problems()
+                .report(
+                        "copy_retention_enforced",
+                        name,
+                        cause,
+                        "Exempt the copies from the topic policy's limit, or set a limit in topics.overrides.");
     }
 
     private void refreshDefault(String name, long nowNanos) {

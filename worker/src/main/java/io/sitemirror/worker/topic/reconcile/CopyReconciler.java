@@ -62,10 +62,10 @@ final class CopyReconciler {
     private final AdoptionStep adoption;
     private final CopyHistoryTracker histories = new CopyHistoryTracker(this::isAcceptedBy);
 
-    CopyReconciler(ReconcilerContext context, CopyAdopter adopter) {
+    CopyReconciler(ReconcilerContext context, CopyAdopter adopter, CompactionPauses pauses) {
         this.context = context;
         adoption = new AdoptionStep(context, adopter);
-        configurator = new CopyConfigurator(context);
+        configurator = new CopyConfigurator(context, pauses);
     }
 
     /** Runs one cycle. The stored origin topics stand in for a site that is absent from {@code exports}. */
@@ -91,13 +91,17 @@ final class CopyReconciler {
         expectedCopies.forEach((name, expected) -> {
             Local local = state.getLocal(name);
             RemoteTopic stored = findWritableCopy(state, name);
-            ExistingCopy adopted =
-                    stored == null && local != null && expected.exported() && !deferredNames.contains(name)
-                            ? inspectTopic(local, expected.origin())
-                            : null;
+            ExistingCopy adopted = stored == null
+                            && local != null
+                            && expected.exported()
+                            && !deferredNames.contains(name)
+                            && !isRecentlyDeleted(state, name)
+                    ? inspectTopic(local, expected.origin())
+                    : null;
             if (stored == null && deferredNames.contains(name)) {
                 entries.add(Copy.createReservation(expected.origin(), true));
             } else if (stored != null && !expected.exported()) {
+                logUnlimitedOrphan(stored);
                 entries.add(Copy.create(
                         expected.origin(), stored.topicId(), stored.partitionCount(), stored.maxMessageBytes(), false));
                 if (context.copyLimits()
@@ -130,7 +134,10 @@ final class CopyReconciler {
         createInBatches(missingCopies);
     }
 
-    /** Whoever deletes a copy may be deleting its origin too, which this site learns a few seconds later. */
+    /**
+     * Whoever deletes a copy may be deleting its origin too, which this site learns a few seconds later. The delay also
+     * outlasts a {@code DeleteRecords} request that was meant for the deleted topic.
+     */
     private boolean isRecentlyDeleted(CatalogState state, String name) {
         Copy copy = state.getCopy(name);
         long nowNanos = context.nanoClock().getAsLong();
@@ -138,6 +145,16 @@ final class CopyReconciler {
             deletionNanos.put(name, nowNanos);
         }
         return deletionNanos.containsKey(name);
+    }
+
+    private static void logUnlimitedOrphan(RemoteTopic stored) {
+        if (stored.exported() && stored.origin().getRetentionMs() == Long.MAX_VALUE) {
+            LOG.warn(
+                    "Site {} no longer exports topic {}, which has no time limit. The copy {} keeps its records until you delete it.",
+                    stored.origin().site(),
+                    stored.origin().name(),
+                    stored.name());
+        }
     }
 
     /** Reports and returns the names of the copies that may receive no records. */
@@ -304,6 +321,9 @@ final class CopyReconciler {
             if (messageLimits.containsKey(name)) {
                 entries.add(
                         Copy.create(origin, local.topicId(), local.partitionCount(), messageLimits.get(name), true));
+            } else if (stored != null && !configurator.admitOutdatedCopy(name, copy)) {
+                // The former origin stays in the catalog, so that a new leader withholds the copy too.
+                entries.add(new Copy(stored.withAclsMissing(true)));
             } else if (stored != null) {
                 entries.add(
                         Copy.create(origin, local.topicId(), local.partitionCount(), stored.maxMessageBytes(), true));

@@ -28,6 +28,11 @@ public final class CycleProblems {
         registry.report(kind, subject, cause, fix);
     }
 
+    /** Reports a loss, which stays until an operator acknowledges it. */
+    public void reportIncident(String kind, String subject, String cause, String fix) {
+        registry.reportDataLoss(kind, subject, cause, fix);
+    }
+
     /** Returns a handler for the failures of a request that needs {@code aclOperation} on a topic. */
     BiConsumer<String, KafkaException> createFailureHandler(String aclOperation) {
         return (topic, failure) -> {

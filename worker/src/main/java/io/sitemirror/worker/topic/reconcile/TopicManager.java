@@ -67,6 +67,7 @@ public final class TopicManager implements AutoCloseable {
     private final ExportSubscriptions subscriptions;
     private final RelayedTopics relayedTopics;
     private final TopicDiscovery discovery;
+    private final CompactionPauses compactionPauses;
     private final CopyReconciler copyReconciler;
     private final AclReconciler aclReconciler;
     private final CopyAdmission admission;
@@ -101,7 +102,8 @@ public final class TopicManager implements AutoCloseable {
                 context.site(), context.config()::get, transport, eventLoop, subscriptions, cycleRequests::release);
         discovery = new TopicDiscovery(context);
         hiddenTopics = new HiddenTopicMonitor(context, admin);
-        copyReconciler = new CopyReconciler(context, adopter);
+        compactionPauses = new CompactionPauses(context.nanoClock());
+        copyReconciler = new CopyReconciler(context, adopter, compactionPauses);
         ClusterSettingsCache settings = new ClusterSettingsCache(admin, context.nanoClock());
         aclReconciler = new AclReconciler(context, admin, settings);
         admission = new CopyAdmission(context, settings, aclReconciler::findWorkerPrincipal);
@@ -215,6 +217,7 @@ public final class TopicManager implements AutoCloseable {
             setLeaderExports(null);
             setUnexportedTopics(List.of());
             recordSizes.discardEndOffsets();
+            compactionPauses.clear();
             sizeMargins.clear();
             sizeMarginsMs = Map.of();
         }
@@ -250,6 +253,9 @@ public final class TopicManager implements AutoCloseable {
                 aclResult.policy()));
         discovery.applyListing(listing);
         if (isLeader()) {
+            compactionPauses.setListedSites(exports.keySet().stream()
+                    .filter(membership::isSiteReachable)
+                    .collect(Collectors.toSet()));
             copyReconciler.reconcileCopies(
                     exports, relayedTopics.listTopics(), admission.createRefusalLookup(exports, aclResult));
             measureSizes();

@@ -79,6 +79,7 @@ final class ReconcilerFixture implements AutoCloseable {
     private final TopicDiscovery discovery = new TopicDiscovery(context);
     private final ClusterSettingsCache settings = new ClusterSettingsCache(admin, context.nanoClock());
     private final CopyAdmission admission = new CopyAdmission(context, settings, () -> "User:worker");
+    private final CompactionPauses compactionPauses = new CompactionPauses(context.nanoClock());
     private CopyReconciler copyReconciler = createCopyReconciler();
     Set<String> unlistedTopics = Set.of();
     Set<AclBinding> exportedAcls = Set.of();
@@ -111,6 +112,7 @@ final class ReconcilerFixture implements AutoCloseable {
                     AclReconciler.Result acls = reconcileAcls();
                     exportedAcls = acls.exportedAcls().orElseThrow();
                     discovery.applyListing(listing);
+                    compactionPauses.setListedSites(Set.copyOf(exports.keySet()));
                     copyReconciler.reconcileCopies(
                             exports, relayedTopics, admission.createRefusalLookup(exports, acls));
                     context.problems().finishCycle();
@@ -226,11 +228,12 @@ final class ReconcilerFixture implements AutoCloseable {
 
     /** Discards the leader's state in memory. */
     void replaceLeader() {
+        compactionPauses.clear();
         copyReconciler = createCopyReconciler();
     }
 
     private CopyReconciler createCopyReconciler() {
-        return new CopyReconciler(context, (site, candidates) -> Map.of());
+        return new CopyReconciler(context, (site, candidates) -> Map.of(), compactionPauses);
     }
 
     private void sendRecord(ProducerRecord<String, String> record) {

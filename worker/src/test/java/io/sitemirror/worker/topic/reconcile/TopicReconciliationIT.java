@@ -12,6 +12,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.preflight.ClusterCheck;
 import io.sitemirror.worker.preflight.Findings;
 import io.sitemirror.worker.runtime.ObservableValue;
@@ -426,12 +427,88 @@ class TopicReconciliationIT {
     }
 
     @Test
-    void copyHasItsOriginsRetentionIfAPolicyRejectsALongerOne() {
+    void copyThatAPolicyWouldExpireNeedsAnOverride() {
         exportTopic("policy-limited", 1, Map.of("retention.ms", "86400000"));
 
-        waitForConfigs("north.policy-limited", Map.of("retention.ms", "86400000"));
         waitForProblem("north.policy-limited", "reject an unlimited retention.ms");
         waitForProblem("north.policy-limited", "copy_retention_enforced");
+        assertThat(harbor.store.getState().getLocal("north.policy-limited")).isNull();
+
+        MirrorConfig original = harbor.config.get();
+        harbor.config.set(TestConfigs.createThreeSites(
+                "topics: {overrides: [{pattern: policy-limited, configs: {retention.ms: 90000000}}]}"));
+        try {
+            waitForConfigs("north.policy-limited", Map.of("retention.ms", "90000000"));
+        } finally {
+            harbor.config.set(original);
+        }
+    }
+
+    @Test
+    void compactionPausesWhileTheOriginsPolicyIsUnknown() {
+        String copy = "north.changelog";
+        exportTopic(
+                "changelog",
+                1,
+                Map.of("cleanup.policy", "compact", "min.compaction.lag.ms", "0", "max.compaction.lag.ms", "100"));
+        waitForCopy(copy, 1);
+        SiteExports lastList = harbor.exports.remove("north");
+        harbor.runCyclesUntil(() -> {});
+        harbor.clockOffset = harbor.clockOffset.plusSeconds(5);
+        waitForConfigs(copy, Map.of("min.compaction.lag.ms", TRIMMED, "max.compaction.lag.ms", TRIMMED));
+
+        harbor.replaceLeader();
+        harbor.exports.put("north", lastList);
+        harbor.runCyclesUntil(() -> {});
+        harbor.setConfigs(copy, Map.of("compression.type", "gzip"));
+        waitForConfigs(copy, Map.of("compression.type", "producer"));
+        assertThat(harbor.describeConfigs(copy)).containsEntry("min.compaction.lag.ms", TRIMMED);
+
+        harbor.clockOffset = harbor.clockOffset.plusSeconds(30);
+        waitForConfigs(copy, Map.of("min.compaction.lag.ms", "27317", "max.compaction.lag.ms", "27317"));
+        assertThat(harbor.findProblems(copy)).isEmpty();
+    }
+
+    @Test
+    void withholdsACopyWhoseCompactionCannotBeDisabled() {
+        String copy = "north.formerly-compacted";
+        exportTopic("formerly-compacted", 1, Map.of("cleanup.policy", "compact"));
+        waitForCopy(copy, 1);
+        AclBinding grant = createAcl(TOPIC, copy, "worker", ALLOW, AclOperation.ALL);
+        AclBinding denial = createAcl(TOPIC, copy, "worker", DENY, AclOperation.ALTER_CONFIGS);
+        storeAcl(grant);
+        storeAcl(denial);
+
+        exportTopic("formerly-compacted", 1, Map.of("cleanup.policy", "delete"));
+        waitForProblem(copy, "compaction could not be disabled");
+        harbor.replaceLeader();
+        waitForProblem(copy, "compaction could not be disabled");
+        assertThat(getCopy(copy).aclsMissing()).isTrue();
+
+        getResult(harbor.admin
+                .deleteAcls(List.of(grant.toFilter(), denial.toFilter()))
+                .all());
+        harbor.runCyclesUntil(() -> assertThat(getCopy(copy).aclsMissing()).isFalse());
+        waitForConfigs(copy, Map.of("cleanup.policy", "delete"));
+    }
+
+    @Test
+    void autoCreatedReplacementOfACopyReceivesNoRecordAtOnce() {
+        exportTopic("auto-replaced", 1, Map.of());
+        Uuid topicId = waitForCopy("north.auto-replaced", 1).topicId();
+        harbor.deleteTopic("north.auto-replaced");
+        await().ignoreExceptions().until(() -> harbor.createTopic("north.auto-replaced", 1) != null);
+
+        harbor.runCyclesUntil(() -> assertThat(harbor.store
+                        .getState()
+                        .getCopy("north.auto-replaced")
+                        .topic()
+                        .topicId())
+                .isNotEqualTo(topicId));
+
+        assertThat(harbor.getCatalog().remoteTopics()).doesNotContainKey("north.auto-replaced");
+        harbor.clockOffset = harbor.clockOffset.plusSeconds(7);
+        waitForCopy("north.auto-replaced", 1);
     }
 
     @Test
