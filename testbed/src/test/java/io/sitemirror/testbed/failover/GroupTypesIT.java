@@ -46,6 +46,7 @@ class GroupTypesIT extends NorthTopicFixture {
 
     @Test
     void movesAnAssigningConsumerWithItsCommitMetadata() throws Exception {
+        group = topic.createGroup("with-metadata");
         try (Consumer<String, String> consumer = group.createConsumer(NORTH)) {
             consumer.assign(List.of(topic.getPartition(NORTH)));
             expectValues(consumer, 0, 40);

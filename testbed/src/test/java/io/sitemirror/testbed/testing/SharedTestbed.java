@@ -73,6 +73,7 @@ final class SharedTestbed extends TypeBasedParameterResolver<Testbed> implements
     private static Fixture startFixture() {
         Testbed testbed = Testbed.start(TestbedOptions.builder(Path.of("target", LOCK))
                 .brokerVersion(Testbed.EAST, TestbedOptions.OLDEST_BROKER_VERSION)
+                .workerYaml("groups: {copy-metadata: ['.*-with-metadata']}")
                 .build());
         try {
             return new Fixture(

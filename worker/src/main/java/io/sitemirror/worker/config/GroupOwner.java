@@ -1,6 +1,6 @@
 package io.sitemirror.worker.config;
 
-/** Resolves position conflicts of the matching groups in favor of one site. */
+/** Protects one site's offsets of the matching groups from the other sites, and decides their conflicts for it. */
 public record GroupOwner(
         @Setting(description = "Group IDs.") NamePattern pattern,
 

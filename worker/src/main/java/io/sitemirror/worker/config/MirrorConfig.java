@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The configuration file, which is identical at every site. */
@@ -79,6 +80,18 @@ public record MirrorConfig(
                 || flows.stream()
                         .anyMatch(flow ->
                                 flow.from().equals(origin) && flow.to().equals(target) && flow.isIncluded(topic));
+    }
+
+    /** Returns the sites to which {@code origin} has a flow, and which have none to it. */
+    public Set<String> listOneWayTargets(String origin) {
+        List<FlowConfig> listed = Objects.requireNonNullElse(flows, List.of());
+        return listed.stream()
+                .filter(flow -> flow.from().equals(origin))
+                .map(FlowConfig::to)
+                .filter(target -> listed.stream()
+                        .noneMatch(
+                                flow -> flow.from().equals(target) && flow.to().equals(origin)))
+                .collect(Collectors.toUnmodifiableSet());
     }
 
     /** Returns the configured spelling of the site {@code name}, or throws {@link IllegalArgumentException}. */

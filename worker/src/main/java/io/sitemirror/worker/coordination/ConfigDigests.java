@@ -87,7 +87,10 @@ final class ConfigDigests {
                 convertPatterns(groups.exclude()),
                 groups.owners(),
                 groups.maxOverlap(),
-                groups.latest());
+                groups.latest(),
+                groups.copyMetadata(),
+                groups.activityTimeout(),
+                groups.subscriptions());
     }
 
     private static @Nullable List<FlowConfig> convertFlows(@Nullable List<FlowConfig> flows) {

@@ -13,7 +13,6 @@ import io.sitemirror.worker.link.Transport;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.position.session.ShardContext;
 import io.sitemirror.worker.position.session.ShardId;
-import io.sitemirror.worker.position.shell.GroupPolicy;
 import io.sitemirror.worker.position.shell.MachineEngine;
 import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.runtime.FaultHandler;
@@ -105,13 +104,7 @@ public final class CheckpointService implements AutoCloseable {
                     translatorFactory.apply(eventLoop, logs),
                     problems);
             PositionMirror mirror = new PositionMirror(
-                    site,
-                    context,
-                    transport,
-                    membership,
-                    config,
-                    catalog,
-                    new MachineEngine.Factory(GroupPolicy.DEFAULT));
+                    site, context, transport, membership, config, catalog, new MachineEngine.Factory());
             mirror.refillGate.setReleaseListener(onRefillReleased);
             mirror.server.setSourceInspector((target, response, listPositions) -> new ForeignRecordInspector(
                             eventLoop, logs, problems, catalog.get(), target)

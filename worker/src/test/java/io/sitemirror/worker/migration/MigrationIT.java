@@ -47,6 +47,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Follows docs/migration.md against a running MirrorMaker 2. A record's value is its origin offset. */
 class MigrationIT {
+    /** Kafka Streams' format, which is copied for every group. */
+    private static final String STREAMS_METADATA = "AgAAAYvP5WgA";
+
     private static final Duration TIMEOUT = Duration.ofMinutes(3);
     private static final TopicPartition ORIGIN = new TopicPartition("orders", 0);
     private static final TopicPartition COPY = new TopicPartition("north.orders", 0);
@@ -237,7 +240,7 @@ class MigrationIT {
 
     private static void commitOffset(Admin admin, String group, TopicPartition partition, long offset)
             throws Exception {
-        admin.alterConsumerGroupOffsets(group, Map.of(partition, new OffsetAndMetadata(offset, "état")))
+        admin.alterConsumerGroupOffsets(group, Map.of(partition, new OffsetAndMetadata(offset, STREAMS_METADATA)))
                 .all()
                 .get();
     }
@@ -247,7 +250,7 @@ class MigrationIT {
                         .partitionsToOffsetAndMetadata()
                         .get())
                 .as("offsets of %s", group)
-                .containsEntry(partition, new OffsetAndMetadata(offset, "état")));
+                .containsEntry(partition, new OffsetAndMetadata(offset, STREAMS_METADATA)));
     }
 
     private static void waitUntil(ThrowingRunnable assertions) {

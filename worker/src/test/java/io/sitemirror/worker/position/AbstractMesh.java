@@ -19,7 +19,8 @@ import java.util.function.Function;
 /** Three sites in virtual time. Assignments follow failures, and reach other sites, with random delays. */
 abstract class AbstractMesh<S extends AbstractSite> {
     static final List<String> SITE_NAMES = List.of("north", "east", "harbor");
-    private static final MirrorConfig DEFAULT_CONFIG = TestConfigs.createThreeSites("");
+    private static final MirrorConfig DEFAULT_CONFIG =
+            TestConfigs.createThreeSites("groups: {copy-metadata: [billing]}");
 
     final ManualScheduler simulation = new ManualScheduler();
     final SimulatedNetwork network = new SimulatedNetwork(simulation);

@@ -2,7 +2,6 @@ package io.sitemirror.worker.position;
 
 import io.sitemirror.testing.KnownBug;
 import io.sitemirror.worker.position.engine.ShardEngine;
-import io.sitemirror.worker.position.shell.GroupPolicy;
 import io.sitemirror.worker.position.shell.MachineEngine;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -13,14 +12,6 @@ enum EngineChoice {
     MACHINE,
     /** Each worker process gets either, as in a rolling upgrade with rollbacks. */
     MIXED;
-
-    /** The scenarios commit arbitrary metadata, as a group does for which an operator has allowed that. */
-    private static final GroupPolicy POLICY = new GroupPolicy() {
-        @Override
-        public boolean copiesAnyMetadata(String group) {
-            return true;
-        }
-    };
 
     static final String PROPERTY = "simulation.engine";
 
@@ -55,7 +46,7 @@ enum EngineChoice {
     /** {@code incarnation} is the worker's, so that the choice takes no number from the simulation's generator. */
     ShardEngine.Factory createFactory(long incarnation) {
         return this == MACHINE || (this == MIXED && (incarnation & 1) == 0)
-                ? new MachineEngine.Factory(POLICY)
+                ? new MachineEngine.Factory()
                 : new LegacyEngine.Factory();
     }
 }

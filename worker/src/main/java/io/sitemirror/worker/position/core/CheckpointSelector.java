@@ -132,16 +132,27 @@ final class CheckpointSelector {
         return pending ? null : Collections.min(translationsByRewinds.values(), OFFSET_ORDER);
     }
 
-    /** An owner takes no other site's position unless an operator has moved the group back to it. */
-    private static List<Version> listAcceptedVersions(Group group, Position position, LogView log) {
-        String site = group.settings.site();
+    /**
+     * An owner takes no other site's position in a partition that the group has read there, and the origin of a one-way flow
+     * none of its target's, unless an operator has moved the group back.
+     */
+    static List<Version> listAcceptedVersions(Group group, Position position, LogView log) {
+        GroupSettings settings = group.settings;
+        String site = settings.site();
         List<Version> all = position.listVersions();
-        List<Version> own =
-                all.stream().filter(version -> version.site().equals(site)).toList();
+        if (!settings.protectsOffsets()
+                || position.hasFlag(Flag.MOVE_ACCEPTED)
+                || !(group.local.runTopics.contains(position.partition.topic())
+                        || all.stream().anyMatch(version -> version.site().equals(site)))) {
+            return all;
+        }
+        if (site.equals(settings.owner())) {
+            return Selection.filter(all, version -> version.site().equals(site));
+        }
         TopicView topic = log.findTopic();
-        boolean protectsOwner =
-                site.equals(group.settings.owner()) && !own.isEmpty() && !position.hasFlag(Flag.MOVE_ACCEPTED);
-        return protectsOwner || (topic != null && !topic.acceptsPositions()) ? own : all;
+        return topic != null && topic.originSite().equals(site)
+                ? Selection.filter(all, version -> !settings.oneWayTargets().contains(version.site()))
+                : all;
     }
 
     /** The starts of superseded checkpoints are included, so that this site's next checkpoint replaces its former one. */

@@ -41,7 +41,7 @@ final class CommandRules {
             Selection selection = update.select(position);
             if (selection.isConflict() && command.resolvesConflicts()) {
                 resolveConflict(update, position, selection, command.timeMs());
-            } else if (!selection.isIndependent() && update.site.equals(update.settings.owner())) {
+            } else if (!selection.isIndependent() && update.settings.protectsOffsets()) {
                 position.setFlag(Flag.MOVE_ACCEPTED, true);
             }
         });

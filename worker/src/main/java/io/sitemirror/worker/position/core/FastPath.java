@@ -23,10 +23,10 @@ public final class FastPath {
         TopicView topic = log.findTopic();
         int leadingSlot = -1;
         if (topic != null
-                && topic.acceptsPositions()
                 && topic.localId().equals(position.topicId)
                 && group.settings.included()
-                && !group.settings.site().equals(group.settings.owner())
+                && CheckpointSelector.listAcceptedVersions(group, position, log).size()
+                        == position.listVersions().size()
                 && position.lineage.generation() == group.facts.generation()
                 && !group.table.hasDetails(index)
                 && !log.isAmongAdoptedRecords(position.offset)) {

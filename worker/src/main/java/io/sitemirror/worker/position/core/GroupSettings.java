@@ -1,6 +1,7 @@
 package io.sitemirror.worker.position.core;
 
 import java.time.Duration;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param included whether the group's positions are mirrored; false for a share group
  * @param owner the site that takes no other site's position and wins every conflict, or null
+ * @param oneWayTargets the sites that copy topics of this site and send it none. It is protected from them like an owner
  * @param activityTimeoutMs how long after its last commit a consumer without a membership counts as running
  * @param offsetRetentionMs the brokers' {@code offsets.retention.minutes}
  * @param startsAtLatest whether {@code groups.latest} lists the group
@@ -17,6 +19,7 @@ public record GroupSettings(
         String site,
         boolean included,
         @Nullable String owner,
+        Set<String> oneWayTargets,
         long maxOverlapMs,
         long activityTimeoutMs,
         long offsetRetentionMs,
@@ -29,6 +32,11 @@ public record GroupSettings(
 
     private static final long MAX_REFRESH_INTERVAL_MS = Duration.ofHours(1).toMillis();
     private static final int MIN_REFRESHES_PER_RETENTION = 3;
+
+    /** Returns whether this site takes some sites' positions only after a {@link GroupEvent.MoveCommand}. */
+    boolean protectsOffsets() {
+        return site.equals(owner) || !oneWayTargets.isEmpty();
+    }
 
     /** Returns the interval of {@link GroupEvent.TimerExpired}, which keeps translations from expiring. */
     public long getRefreshIntervalMs() {

@@ -218,7 +218,7 @@ public final class SeedSelector {
         boolean newAtOrigin = topic.originSite().equals(group.settings.site())
                 && partition.partition()
                         >= catalog.getPreviousPartitionCounts().getOrDefault(partition.topic(), Integer.MAX_VALUE);
-        if (!hasSeed && !hasCommit && !deleted && topic.acceptsPositions()) {
+        if (!hasSeed && !hasCommit && !deleted) {
             seeds.putIfAbsent(partition, new Seed(partition, reason, newAtOrigin));
         }
     }

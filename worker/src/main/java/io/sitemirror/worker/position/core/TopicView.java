@@ -6,12 +6,5 @@ import org.apache.kafka.common.Uuid;
  * A mirrored topic at this site: an origin or a copy.
  *
  * @param originId the origin's current topic ID, which equals {@code localId} at the origin
- * @param acceptsPositions false at the origin of a one-way flow that leaves the origin's groups untouched
  */
-public record TopicView(
-        String originSite,
-        String originName,
-        Uuid originId,
-        Uuid localId,
-        int partitionCount,
-        boolean acceptsPositions) {}
+public record TopicView(String originSite, String originName, Uuid originId, Uuid localId, int partitionCount) {}

@@ -11,12 +11,14 @@ import io.sitemirror.worker.position.state.ClampedAdvances;
 import io.sitemirror.worker.position.state.KnownTopics;
 import io.sitemirror.worker.position.state.MirrorScope;
 import io.sitemirror.worker.runtime.Scheduler;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.kafka.common.TopicPartition;
@@ -53,7 +55,6 @@ final class GroupTable implements GroupListener {
     private final Map<TopicPartition, List<TrackedPosition>> positionsByPartition = PartitionMaps.createMap();
     private final Map<GroupSettings, GroupSettings> sharedSettings = new HashMap<>();
     private final LookupWaiters waiters;
-    private final GroupPolicy policy;
     private final Consumer<TrackedPosition> onRemoved;
     private MirrorScope scope;
     private long offsetRetentionMs = GroupSettings.DEFAULT_OFFSET_RETENTION_MS;
@@ -62,16 +63,10 @@ final class GroupTable implements GroupListener {
     /** The changes that the current event has reported for any position. */
     private int reportedChanges;
 
-    GroupTable(
-            MirrorScope scope,
-            Scheduler clock,
-            LookupWaiters waiters,
-            GroupPolicy policy,
-            Consumer<TrackedPosition> onRemoved) {
+    GroupTable(MirrorScope scope, Scheduler clock, LookupWaiters waiters, Consumer<TrackedPosition> onRemoved) {
         this.scope = scope;
         this.clock = clock;
         this.waiters = waiters;
-        this.policy = policy;
         this.onRemoved = onRemoved;
         clampedAdvances = new ClampedAdvances<>(positionsToPlan::addAll, clock);
         knownTopics = new KnownTopics(this::getScope, clock::getCurrentTimeMillis);
@@ -95,10 +90,6 @@ final class GroupTable implements GroupListener {
         return scope;
     }
 
-    GroupPolicy getPolicy() {
-        return policy;
-    }
-
     int getPositionCount() {
         return positionCount;
     }
@@ -116,6 +107,7 @@ final class GroupTable implements GroupListener {
         Set<String> changedTopics = newScope.findChangedTopics(scope);
         knownTopics.recordChange(newScope, changedTopics);
         boolean configChanged = !newScope.groups().equals(scope.groups())
+                || !Objects.equals(newScope.config().flows(), scope.config().flows())
                 || !newScope.configuredSites().equals(scope.configuredSites());
         boolean hasAddedTopics = !scope.topics().keySet().containsAll(changedTopics);
         scope = newScope;
@@ -329,11 +321,15 @@ final class GroupTable implements GroupListener {
                 scope.site(),
                 scope.includesGroup(name) && !shareGroup,
                 scope.findOwner(name),
+                scope.config().listOneWayTargets(scope.site()),
                 scope.groups().maxOverlap().toMillis(),
-                policy.getActivityTimeoutMs(name),
+                scope.groups()
+                        .findActivityTimeout(name)
+                        .map(Duration::toMillis)
+                        .orElse(GroupSettings.DEFAULT_ACTIVITY_TIMEOUT_MS),
                 offsetRetentionMs,
                 scope.startsAtLatest(name),
-                policy.copiesAnyMetadata(name));
+                scope.groups().copiesMetadata(name));
         return sharedSettings.computeIfAbsent(settings, unused -> settings);
     }
 }

@@ -45,15 +45,10 @@ public final class MachineEngine implements ShardEngine {
     /** Creates the engines of one worker. */
     public static final class Factory implements ShardEngine.Factory {
         private final LookupWaiters waiters = new LookupWaiters();
-        private final GroupPolicy policy;
-
-        public Factory(GroupPolicy policy) {
-            this.policy = policy;
-        }
 
         @Override
         public ShardEngine createEngine(Context context, MirrorScope scope) {
-            return new MachineEngine(context, scope, waiters, policy);
+            return new MachineEngine(context, scope, waiters);
         }
 
         @Override
@@ -88,7 +83,7 @@ public final class MachineEngine implements ShardEngine {
     /** The time of the site's restart after which the groups' members were last marked as unconfirmed. */
     private long restartTimeMs;
 
-    private MachineEngine(Context context, MirrorScope scope, LookupWaiters waiters, GroupPolicy policy) {
+    private MachineEngine(Context context, MirrorScope scope, LookupWaiters waiters) {
         this.context = context;
         ShardContext io = context.session().getContext();
         offsets = io.offsets();
@@ -98,7 +93,6 @@ public final class MachineEngine implements ShardEngine {
                 scope,
                 io.scheduler(),
                 waiters,
-                policy,
                 position -> positionSummary.setState(position, TranslationState.NONE, ""));
         reachability = new SiteReachability(context);
         view = new PartitionView(table, offsets, reachability);

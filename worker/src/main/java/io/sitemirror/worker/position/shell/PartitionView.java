@@ -44,8 +44,7 @@ final class PartitionView implements LogView {
                         topic.originName(),
                         topic.originId(),
                         topic.localId(),
-                        topic.partitionCount(),
-                        true);
+                        topic.partitionCount());
     }
 
     /** Points this view at {@code selected}. */

@@ -3,6 +3,7 @@ package io.sitemirror.worker.position.shell;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import io.sitemirror.client.OriginPartition;
+import io.sitemirror.worker.config.GroupSubscription;
 import io.sitemirror.worker.config.NamePattern;
 import io.sitemirror.worker.position.core.CatalogView;
 import io.sitemirror.worker.position.core.GroupEvent;
@@ -116,7 +117,11 @@ final class SeedRunner implements CatalogView {
 
     @Override
     public @Nullable List<String> findDeclaredTopics(String group) {
-        NamePattern pattern = table.getPolicy().findDeclaredTopics(group);
+        NamePattern pattern = table.getScope()
+                .groups()
+                .findSubscription(group)
+                .map(GroupSubscription::topics)
+                .orElse(null);
         return pattern == null
                 ? null
                 : table.getScope().topics().entrySet().stream()

@@ -54,6 +54,7 @@ final class CoreSite {
                 site,
                 true,
                 owner,
+                Set.of(),
                 MAX_OVERLAP_MS,
                 GroupSettings.DEFAULT_ACTIVITY_TIMEOUT_MS,
                 RETENTION_MS,

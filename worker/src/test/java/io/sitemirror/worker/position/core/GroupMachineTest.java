@@ -194,15 +194,6 @@ class GroupMachineTest {
     }
 
     @Test
-    void originOfAOneWayFlowTakesNoPosition() {
-        north.log.acceptsPositions = false;
-        east.commitOffset(FIRST, 400);
-        mesh.advanceSeconds(10);
-
-        assertOffsets(FIRST, 100, 400, 400);
-    }
-
-    @Test
     void lossOfTheStoredStateChangesNoOffset() {
         east.resetOffset(FIRST, 20);
         mesh.advanceSeconds(10);

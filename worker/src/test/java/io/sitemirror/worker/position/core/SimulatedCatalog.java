@@ -23,7 +23,7 @@ final class SimulatedCatalog implements CatalogView {
     }
 
     void createTopic(String name, String originSite, String originName, int partitionCount) {
-        topics.put(name, new TopicView(originSite, originName, Uuid.ONE_UUID, Uuid.ONE_UUID, partitionCount, true));
+        topics.put(name, new TopicView(originSite, originName, Uuid.ONE_UUID, Uuid.ONE_UUID, partitionCount));
         creationTimesMs.put(name, getCurrentTimeMs());
         previousPartitionCounts.put(name, 0);
     }

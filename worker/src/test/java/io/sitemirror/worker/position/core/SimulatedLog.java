@@ -15,7 +15,6 @@ final class SimulatedLog implements LogView {
     long timeMs;
     long originEndOffset = 1_000_000;
     Uuid localId = ORIGIN_ID;
-    boolean acceptsPositions = true;
     boolean firstImportExpected;
     boolean lookupsPending;
 
@@ -30,7 +29,7 @@ final class SimulatedLog implements LogView {
 
     @Override
     public TopicView findTopic() {
-        return new TopicView("north", "orders", ORIGIN_ID, localId, 2, acceptsPositions);
+        return new TopicView("north", "orders", ORIGIN_ID, localId, 2);
     }
 
     @Override
