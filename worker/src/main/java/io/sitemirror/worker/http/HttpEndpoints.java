@@ -7,11 +7,13 @@ import io.sitemirror.worker.position.query.FailoverReport;
 import io.sitemirror.worker.status.Table;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 
-/** The worker's HTTP server. */
+/** The read-only HTTP server of a worker or a gateway. */
 public final class HttpEndpoints implements AutoCloseable {
     private static final int THREAD_COUNT = HttpRoutes.MAX_GROUP_QUERY_COUNT + 4;
 
@@ -59,14 +61,15 @@ public final class HttpEndpoints implements AutoCloseable {
     }
 
     public void serve(StatusService status, GroupLookup groupLookup, GroupReadiness groupReadiness) {
+        serve(new HttpRoutes(status, groupLookup, new GroupQueryBatcher(groupReadiness))::createResponse);
+    }
+
+    /** Answers each GET and HEAD request with the result of {@code router}. */
+    public void serve(Function<URI, Response> router) {
         server.setExecutor(executor);
         server.createContext(
                 "/",
-                new HttpRoutes(
-                        status,
-                        groupLookup,
-                        new GroupQueryBatcher(groupReadiness),
-                        server.getAddress().getAddress().isLoopbackAddress()));
+                new ReadOnlyHandler(router, server.getAddress().getAddress().isLoopbackAddress()));
         server.start();
     }
 

@@ -2,13 +2,10 @@ package io.sitemirror.worker.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpHandler;
 import io.sitemirror.worker.config.NamePattern;
 import io.sitemirror.worker.http.HttpEndpoints.GroupLookup;
 import io.sitemirror.worker.http.HttpEndpoints.GroupReadiness;
 import io.sitemirror.worker.position.query.FailoverReport;
-import io.sitemirror.worker.status.Json;
 import io.sitemirror.worker.status.ProblemRegistry;
 import io.sitemirror.worker.status.Readiness;
 import java.io.IOException;
@@ -23,25 +20,12 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
-/** Answers HTTP requests. It accepts only GET and HEAD, and no path changes anything. */
-final class HttpRoutes implements HttpHandler {
+/** Answers the paths of a worker. */
+final class HttpRoutes {
     /** A group query can wait for an unreachable site, and must leave threads for the other paths. */
     static final int MAX_GROUP_QUERY_COUNT = 256;
-
-    private static final Pattern LOOPBACK_HOST = Pattern.compile("(?i)(localhost|127(\\.\\d+){3}|\\[::1])(:\\d+)?");
-
-    private record Response(int statusCode, String contentType, byte[] body) {
-        static Response ofText(int statusCode, String text) {
-            return new Response(statusCode, "text/plain; charset=utf-8", (text + "\n").getBytes(UTF_8));
-        }
-
-        static Response ofJson(Object report) {
-            return new Response(200, "application/json", Json.encode(report));
-        }
-    }
 
     private static final class InvalidParameterException extends IOException {
         private static final long serialVersionUID = 1;
@@ -55,44 +39,16 @@ final class HttpRoutes implements HttpHandler {
     private final GroupLookup groupLookup;
     private final GroupReadiness groupReadiness;
     private final Semaphore groupQueries = new Semaphore(MAX_GROUP_QUERY_COUNT);
-    private final boolean boundToLoopback;
 
-    HttpRoutes(StatusService status, GroupLookup groupLookup, GroupReadiness groupReadiness, boolean boundToLoopback) {
+    HttpRoutes(StatusService status, GroupLookup groupLookup, GroupReadiness groupReadiness) {
         this.status = status;
         this.groupLookup = groupLookup;
         this.groupReadiness = groupReadiness;
-        this.boundToLoopback = boundToLoopback;
     }
 
-    @Override
-    public void handle(HttpExchange exchange) throws IOException {
-        try (exchange) {
-            Response response = createResponse(exchange);
-            exchange.getResponseHeaders().set("Content-Type", response.contentType());
-            exchange.getResponseHeaders().set("Content-Security-Policy", "default-src 'self'");
-            exchange.getResponseHeaders().set("X-Content-Type-Options", "nosniff");
-            exchange.getResponseHeaders().set("Cache-Control", "no-store");
-            exchange.getResponseHeaders().set("Allow", "GET, HEAD");
-            boolean head = exchange.getRequestMethod().equals("HEAD");
-            exchange.sendResponseHeaders(response.statusCode(), head ? -1 : response.body().length);
-            if (!head) {
-                exchange.getResponseBody().write(response.body());
-            }
-        }
-    }
-
-    private Response createResponse(HttpExchange exchange) {
-        if (!List.of("GET", "HEAD").contains(exchange.getRequestMethod())) {
-            return Response.ofText(405, "This server is read-only: use GET or HEAD.");
-        }
-        // A web page can point its own host name at 127.0.0.1 (DNS rebinding) to read a loopback server.
-        String host = exchange.getRequestHeaders().getFirst("Host");
-        if (boundToLoopback && host != null && !LOOPBACK_HOST.matcher(host).matches()) {
-            return Response.ofText(
-                    403, "This server is bound to loopback: use localhost or 127.0.0.1 as the Host header.");
-        }
+    Response createResponse(URI uri) {
         try {
-            return routeRequest(exchange.getRequestURI());
+            return routeRequest(uri);
         } catch (InvalidParameterException e) {
             return Response.ofText(400, ProblemRegistry.escapeControlCharacters(String.valueOf(e.getMessage())));
         } catch (IOException e) {
@@ -127,14 +83,8 @@ final class HttpRoutes implements HttpHandler {
                         : Response.ofText(400, "Expected exactly one 'group' parameter.");
             }
             case "/metrics" ->
-                new Response(
-                        200,
-                        MetricsPage.CONTENT_TYPE,
-                        MetricsPage.render(
-                                status.getSite(),
-                                status.isMember(),
-                                status.getLinkBudgets(),
-                                status.createWorkerReport()));
+                MetricsPage.render(
+                        status.getSite(), status.isMember(), status.getLinkBudgets(), status.createWorkerReport());
             default ->
                 Response.ofText(
                         404, "Unknown path. Available: / /live /health /ready /status /positions?group=ID /metrics");

@@ -1,42 +1,25 @@
 package io.sitemirror.worker.http;
 
-import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
-import io.prometheus.metrics.model.snapshots.CounterSnapshot;
-import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
-import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
-import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
-import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.sitemirror.worker.status.CheckpointStatus;
 import io.sitemirror.worker.status.FlowStatus;
 import io.sitemirror.worker.status.PeerTraffic;
 import io.sitemirror.worker.status.SiteAggregator.LinkBudget;
 import io.sitemirror.worker.status.StoredAges;
 import io.sitemirror.worker.status.WorkerReport;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Function;
-import java.util.function.ToDoubleFunction;
 
 /** One worker's report in the Prometheus text format. No label holds a topic or group name, so cardinality is bounded. */
 final class MetricsPage {
-    static final String CONTENT_TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;
-
-    private static final String PREFIX = "sitemirror_";
-
-    private final MetricSnapshots.Builder snapshots = MetricSnapshots.builder();
-    private final Labels siteLabel;
+    private final MetricsWriter writer;
 
     private MetricsPage(String site) {
-        siteLabel = Labels.of("site", site);
+        writer = new MetricsWriter(Labels.of("site", site));
     }
 
-    static byte[] render(String site, boolean member, List<LinkBudget> budgets, WorkerReport report)
-            throws IOException {
+    static Response render(String site, boolean member, List<LinkBudget> budgets, WorkerReport report) {
         MetricsPage page = new MetricsPage(site);
         // The last assignment remains while the group coordinator is unavailable.
         page.addWorker(member && !report.problemCounts().containsKey(StatusService.GROUP_UNAVAILABLE), report);
@@ -45,13 +28,11 @@ final class MetricsPage {
         page.addSizeMargins(report.current().sizeMarginsMs());
         page.addCheckpoints(report.current().checkpoints());
         page.addLinks(budgets, report.current().traffic());
-        ByteArrayOutputStream output = new ByteArrayOutputStream();
-        PrometheusTextFormatWriter.create().write(output, page.snapshots.build());
-        return output.toByteArray();
+        return page.writer.createResponse();
     }
 
     private void addWorker(boolean member, WorkerReport report) {
-        new Series<>(List.of(Runtime.getRuntime()), runtime -> Labels.EMPTY)
+        writer.createSeries(List.of(Runtime.getRuntime()), runtime -> Labels.EMPTY)
                 .addGauge(
                         "worker_member",
                         "1 if the worker is in its site's assignment and reaches its group coordinator.",
@@ -59,28 +40,19 @@ final class MetricsPage {
                 .addGauge(
                         "worker_uptime_seconds",
                         "Time since the worker started.",
-                        runtime -> report.current().uptimeMs() / 1e3)
-                .addGauge("worker_heap_used_bytes", "Used Java heap.", runtime ->
-                        (double) (runtime.totalMemory() - runtime.freeMemory()))
-                .addCounter(
-                        "worker_cpu_seconds",
-                        "CPU time of the process.",
-                        runtime -> ProcessHandle.current()
-                                .info()
-                                .totalCpuDuration()
-                                .map(duration -> duration.toMillis() / 1e3)
-                                .orElse(Double.NaN));
-        new Series<>(report.problemCounts().entrySet(), entry -> Labels.of("kind", entry.getKey()))
+                        runtime -> report.current().uptimeMs() / 1e3);
+        writer.addProcess("worker");
+        writer.createSeries(report.problemCounts().entrySet(), entry -> Labels.of("kind", entry.getKey()))
                 .addGauge(
                         "problems",
                         "Current problems. The status command shows the cause and fix of each.",
                         Map.Entry::getValue);
-        new Series<>(report.incidentCounts().entrySet(), entry -> Labels.of("kind", entry.getKey()))
+        writer.createSeries(report.incidentCounts().entrySet(), entry -> Labels.of("kind", entry.getKey()))
                 .addGauge(
                         "unacknowledged_incidents",
                         "Losses and other incidents of the whole site that await `sitemirror acknowledge`. Every worker reports all.",
                         Map.Entry::getValue);
-        new Series<>(report.lostOffsetCounts().entrySet(), entry -> Labels.of("kind", entry.getKey()))
+        writer.createSeries(report.lostOffsetCounts().entrySet(), entry -> Labels.of("kind", entry.getKey()))
                 .addCounter(
                         "lost_offsets",
                         "Offsets that an origin or a copy lost. The status command and the log name each range.",
@@ -102,7 +74,7 @@ final class MetricsPage {
     }
 
     private void addFlows(List<FlowStatus> flows, Set<String> firstCopyOrigins) {
-        new Series<>(flows, flow -> Labels.of("origin", flow.origin()))
+        writer.createSeries(flows, flow -> Labels.of("origin", flow.origin()))
                 .addGauge("partitions", "Partitions that the worker copies.", FlowStatus::partitionCount)
                 .addGauge(
                         "partitions_active",
@@ -129,7 +101,7 @@ final class MetricsPage {
     }
 
     private void addSizeMargins(Map<String, Long> marginsMs) {
-        new Series<>(marginsMs.entrySet(), entry -> Labels.of("target", entry.getKey()))
+        writer.createSeries(marginsMs.entrySet(), entry -> Labels.of("target", entry.getKey()))
                 .addGauge(
                         "unsent_size_margin_seconds",
                         "Estimated time until retention.bytes deletes records that a disconnected site lacks. Only the leader exports it.",
@@ -137,7 +109,7 @@ final class MetricsPage {
     }
 
     private void addCheckpoints(List<CheckpointStatus> checkpoints) {
-        new Series<>(checkpoints, checkpoint -> Labels.of("source", checkpoint.source()))
+        writer.createSeries(checkpoints, checkpoint -> Labels.of("source", checkpoint.source()))
                 .addGauge(
                         "checkpoint_age_seconds",
                         "Time since all commits at the source were last known to be translated. Rises while nothing arrives. NaN while it is unknown.",
@@ -155,12 +127,12 @@ final class MetricsPage {
     }
 
     private void addLinks(List<LinkBudget> budgets, List<PeerTraffic> traffic) {
-        new Series<>(budgets, budget -> Labels.of("link", budget.name()))
+        writer.createSeries(budgets, budget -> Labels.of("link", budget.name()))
                 .addGauge(
                         "link_budget_bytes_per_second",
                         "The link's budget per direction, for all workers together.",
                         budget -> budget.bitsPerSecond() / 8.0);
-        new Series<>(
+        writer.createSeries(
                         traffic,
                         entry -> Labels.of(
                                 "peer",
@@ -176,38 +148,5 @@ final class MetricsPage {
                 .addGauge("link_connections", "Open connections.", PeerTraffic::connectionCount)
                 .addCounter("link_sent_bytes", "Estimated bytes sent on the wire.", PeerTraffic::sentBytes)
                 .addCounter("link_received_bytes", "Estimated bytes received on the wire.", PeerTraffic::receivedBytes);
-    }
-
-    /** Metrics that have one time series per element. */
-    private final class Series<T> {
-        private final Collection<T> elements;
-        private final Function<T, Labels> labels;
-
-        Series(Collection<T> elements, Function<T, Labels> labels) {
-            this.elements = elements;
-            this.labels = labels.andThen(siteLabel::merge);
-        }
-
-        Series<T> addGauge(String name, String help, ToDoubleFunction<T> value) {
-            GaugeSnapshot.Builder gauge =
-                    GaugeSnapshot.builder().name(PREFIX + name).help(help);
-            elements.forEach(element -> gauge.dataPoint(GaugeDataPointSnapshot.builder()
-                    .labels(labels.apply(element))
-                    .value(value.applyAsDouble(element))
-                    .build()));
-            snapshots.metricSnapshot(gauge.build());
-            return this;
-        }
-
-        Series<T> addCounter(String name, String help, ToDoubleFunction<T> value) {
-            CounterSnapshot.Builder counter =
-                    CounterSnapshot.builder().name(PREFIX + name).help(help);
-            elements.forEach(element -> counter.dataPoint(CounterDataPointSnapshot.builder()
-                    .labels(labels.apply(element))
-                    .value(value.applyAsDouble(element))
-                    .build()));
-            snapshots.metricSnapshot(counter.build());
-            return this;
-        }
     }
 }

@@ -44,7 +44,8 @@ class MetricsPageTest {
                 new StoredAges(Map.of(), Map.of(), Set.of(firstCopyOrigin), 1));
 
         byte[] page = MetricsPage.render(
-                "harbor", true, List.of(), new WorkerReport(sample, sample, Map.of(), List.of(), Map.of()));
+                        "harbor", true, List.of(), new WorkerReport(sample, sample, Map.of(), List.of(), Map.of()))
+                .body();
 
         String labels = "{origin=\"north\",site=\"harbor\"} ";
         assertThat(new String(page, UTF_8))
