@@ -1,11 +1,11 @@
 package io.sitemirror.gateway;
 
-import io.sitemirror.gateway.route.Route;
 import io.sitemirror.gateway.route.RouteWatcher;
 import io.sitemirror.gateway.site.ActiveSite;
 import io.sitemirror.gateway.site.Deployment;
 import io.sitemirror.gateway.transport.Limits;
 import io.sitemirror.worker.config.MirrorConfig;
+import io.sitemirror.worker.route.Route;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

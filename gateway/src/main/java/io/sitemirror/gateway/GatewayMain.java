@@ -1,14 +1,14 @@
 package io.sitemirror.gateway;
 
 import io.sitemirror.gateway.api.ListenerRole;
-import io.sitemirror.gateway.numbering.SiteSlots;
 import io.sitemirror.gateway.numbering.VirtualNodes;
-import io.sitemirror.gateway.route.Route;
 import io.sitemirror.gateway.route.RouteSwitch;
 import io.sitemirror.gateway.site.Deployment;
 import io.sitemirror.gateway.transport.Failures;
 import io.sitemirror.worker.config.HostPort;
 import io.sitemirror.worker.config.InvalidConfigException;
+import io.sitemirror.worker.route.Route;
+import io.sitemirror.worker.route.SiteSlots;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

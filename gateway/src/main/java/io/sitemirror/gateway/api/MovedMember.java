@@ -1,6 +1,6 @@
 package io.sitemirror.gateway.api;
 
-import io.sitemirror.gateway.route.Route;
+import io.sitemirror.worker.route.Route;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.HeartbeatRequestData;

@@ -1,5 +1,6 @@
 package io.sitemirror.gateway.numbering;
 
+import io.sitemirror.worker.route.SiteSlots;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.UUID;

@@ -1,6 +1,7 @@
 package io.sitemirror.gateway.route;
 
 import io.sitemirror.worker.kafka.KafkaClients;
+import io.sitemirror.worker.route.Route;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;

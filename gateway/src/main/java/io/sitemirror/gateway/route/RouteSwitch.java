@@ -1,12 +1,14 @@
 package io.sitemirror.gateway.route;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import io.sitemirror.gateway.numbering.SiteSlots;
 import io.sitemirror.gateway.site.Deployment;
 import io.sitemirror.gateway.site.SiteReadiness;
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.kafka.KafkaClients;
+import io.sitemirror.worker.route.Route;
+import io.sitemirror.worker.route.SiteSlots;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -56,7 +58,12 @@ public final class RouteSwitch {
      */
     public Route switchRoute(String name, String targetSite, int slotCount) throws IOException, InterruptedException {
         List<String> sites = List.copyOf(clientsBySite.keySet());
-        Route route = new Route(name, 1, MirrorConfig.findSite(targetSite, sites), new SiteSlots(slotCount, sites));
+        Route route = new Route(
+                name,
+                1,
+                MirrorConfig.findSite(targetSite, sites),
+                new SiteSlots(slotCount, sites),
+                System.currentTimeMillis());
         List<String> reachableSites;
         try (RouteWatcher watcher = new RouteWatcher(name, clientsBySite, unused -> {})) {
             long deadlineNanos = System.nanoTime() + REQUIRED_SITE_TIMEOUT.toNanos();
@@ -64,11 +71,7 @@ public final class RouteSwitch {
                 reachableSites = watcher.awaitSites(OPTIONAL_SITE_TIMEOUT);
                 Route latest = watcher.getLatestRoute();
                 if (latest != null) {
-                    route = new Route(
-                            name,
-                            latest.generation() + 1,
-                            route.activeSite(),
-                            latest.slots().addSites(sites));
+                    route = latest.createSuccessor(route.activeSite(), sites, System.currentTimeMillis());
                 }
                 // An unreachable site could hold another numbering.
                 boolean renumbers = latest == null || !latest.slots().equals(route.slots());
@@ -141,7 +144,7 @@ public final class RouteSwitch {
         properties.put(ProducerConfig.ACKS_CONFIG, "all");
         properties.put(ProducerConfig.ENABLE_IDEMPOTENCE_CONFIG, false);
         try (KafkaProducer<byte[], byte[]> producer = clients.createProducer(properties, new ByteArraySerializer())) {
-            producer.send(new ProducerRecord<>(Route.TOPIC, 0, route.encodeKey(), route.encodeValue()))
+            producer.send(new ProducerRecord<>(Route.TOPIC, 0, route.encodeKey().getBytes(UTF_8), route.encodeValue()))
                     .get();
         }
     }

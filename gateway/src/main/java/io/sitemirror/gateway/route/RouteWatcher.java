@@ -2,6 +2,7 @@ package io.sitemirror.gateway.route;
 
 import io.sitemirror.gateway.site.TopicTail;
 import io.sitemirror.worker.kafka.KafkaClients;
+import io.sitemirror.worker.route.Route;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -52,8 +53,8 @@ public final class RouteWatcher implements AutoCloseable {
     }
 
     private synchronized void applyRecord(ConsumerRecord<byte[], byte[]> record) {
-        Route route = Route.decodeRecord(name, record.key(), record.value());
-        if (route == null || !route.supersedes(latestRoute)) {
+        Route route = Route.decodeRecord(record.key(), record.value());
+        if (route == null || !route.name().equals(name) || !route.supersedes(latestRoute)) {
             return;
         }
         if (latestRoute != null && !route.slots().isExtensionOf(latestRoute.slots())) {

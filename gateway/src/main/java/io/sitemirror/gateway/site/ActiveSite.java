@@ -2,9 +2,9 @@ package io.sitemirror.gateway.site;
 
 import io.sitemirror.gateway.log.SearchingLookup;
 import io.sitemirror.gateway.numbering.Namespace;
-import io.sitemirror.gateway.numbering.SiteSlots;
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.kafka.KafkaClients;
+import io.sitemirror.worker.route.SiteSlots;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -11,9 +11,7 @@ import io.sitemirror.gateway.log.LogAccess;
 import io.sitemirror.gateway.log.PartitionLog;
 import io.sitemirror.gateway.log.SearchingLookup;
 import io.sitemirror.gateway.numbering.Namespace;
-import io.sitemirror.gateway.numbering.SiteSlots;
 import io.sitemirror.gateway.numbering.VirtualNodes;
-import io.sitemirror.gateway.route.Route;
 import io.sitemirror.gateway.site.GroupPositions;
 import io.sitemirror.gateway.site.PartitionDirectory;
 import io.sitemirror.gateway.site.SiteContext;
@@ -22,6 +20,9 @@ import io.sitemirror.gateway.transport.BrokerChannel;
 import io.sitemirror.gateway.transport.Frame;
 import io.sitemirror.gateway.transport.Request;
 import io.sitemirror.worker.config.HostPort;
+import io.sitemirror.worker.http.Response;
+import io.sitemirror.worker.route.Route;
+import io.sitemirror.worker.route.SiteSlots;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -84,7 +85,7 @@ final class SimulatedSite implements BrokerChannel, GroupPositions, LogAccess {
     static final int COPY_PARTITION = 0;
     static final int ORIGIN_PARTITION = 1;
     static final TopicPartition LOCAL_COPY = new TopicPartition("north.orders", 0);
-    static final Route ROUTE = new Route("default", 3, "east", new SiteSlots(7, List.of("north", "east", "harbor")));
+    static final Route ROUTE = new Route("default", 3, "east", new SiteSlots(7, List.of("north", "east", "harbor")), 0);
 
     private static final ScheduledExecutorService EXECUTOR =
             new DefaultEventExecutor(new DefaultThreadFactory("session", true));

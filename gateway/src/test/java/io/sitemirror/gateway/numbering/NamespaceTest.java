@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sitemirror.worker.config.HostPort;
+import io.sitemirror.worker.route.SiteSlots;
 import java.util.List;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;

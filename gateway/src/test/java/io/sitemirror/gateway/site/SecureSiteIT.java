@@ -11,15 +11,15 @@ import io.sitemirror.gateway.Listeners;
 import io.sitemirror.gateway.api.ListenerRole;
 import io.sitemirror.gateway.log.SearchingLookup;
 import io.sitemirror.gateway.numbering.Namespace;
-import io.sitemirror.gateway.numbering.SiteSlots;
 import io.sitemirror.gateway.numbering.VirtualNodes;
-import io.sitemirror.gateway.route.Route;
 import io.sitemirror.gateway.testing.FreePorts;
 import io.sitemirror.gateway.testing.RawClient;
 import io.sitemirror.gateway.testing.TlsProperties;
 import io.sitemirror.gateway.transport.Limits;
 import io.sitemirror.worker.config.HostPort;
 import io.sitemirror.worker.kafka.KafkaClients;
+import io.sitemirror.worker.route.Route;
+import io.sitemirror.worker.route.SiteSlots;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -76,7 +76,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SecureSiteIT {
     private static final String USER = JaasUtils.KAFKA_PLAIN_USER1;
     private static final String PASSWORD = JaasUtils.KAFKA_PLAIN_USER1_PASSWORD;
-    private static final Route ROUTE = new Route("default", 1, "east", new SiteSlots(7, List.of("east", "north")));
+    private static final Route ROUTE = new Route("default", 1, "east", new SiteSlots(7, List.of("east", "north")), 0);
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
     /** The first port, the bootstrap node, and one node per site. */
     private static final int LISTENER_PORT_COUNT = 4;

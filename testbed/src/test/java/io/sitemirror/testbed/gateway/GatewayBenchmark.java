@@ -4,13 +4,13 @@ import static io.sitemirror.testbed.launcher.Testbed.EAST;
 import static io.sitemirror.testbed.launcher.Testbed.NORTH;
 
 import io.sitemirror.gateway.GatewayMain;
-import io.sitemirror.gateway.numbering.SiteSlots;
 import io.sitemirror.gateway.numbering.VirtualOffsets;
 import io.sitemirror.gateway.route.RouteSwitch;
 import io.sitemirror.gateway.site.Deployment;
 import io.sitemirror.testbed.launcher.JvmProfile;
 import io.sitemirror.testbed.launcher.Testbed;
 import io.sitemirror.testbed.launcher.TestbedOptions;
+import io.sitemirror.worker.route.SiteSlots;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;

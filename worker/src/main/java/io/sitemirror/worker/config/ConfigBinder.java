@@ -55,7 +55,8 @@ final class ConfigBinder {
     }
 
     static String getKey(RecordComponent component) {
-        return normalizeKey(component.getName());
+        String key = component.getAnnotation(Setting.class).key();
+        return key.isEmpty() ? normalizeKey(component.getName()) : key;
     }
 
     /** Maps camel case, snake case and upper case to kebab case. */

@@ -100,6 +100,7 @@ public final class ConfigReloader {
                 && current.sites().keySet().containsAll(next.sites().keySet())
                 && next.topics().overrides().equals(current.topics().overrides())
                 && deletesNoEarlier(next.replication(), current.replication())
+                && next.routes().equals(current.routes())
                 && next.links().keySet().containsAll(current.links().keySet());
     }
 
@@ -142,7 +143,8 @@ public final class ConfigReloader {
                 next.topics(),
                 next.groups(),
                 next.replication(),
-                next.migration());
+                next.migration(),
+                next.routes());
     }
 
     private void reload() {

@@ -41,11 +41,15 @@ public record MirrorConfig(
         ReplicationConfig replication,
 
         @Setting(description = "[Migration from MirrorMaker 2](migration.md).", defaultValue = "{}")
-        MigrationConfig migration) {
+        MigrationConfig migration,
+
+        @Setting(description = "The routes of gateways by name.", defaultValue = "{}")
+        Map<String, RouteConfig> routes) {
     private static final int MAX_SITES = 32;
 
     public MirrorConfig {
         validateSiteNames(sites.keySet());
+        routes.forEach((name, route) -> route.validateRoute(name, sites.size()));
         Map<Set<String>, String> linkNamesBySitePair = new HashMap<>();
         links.forEach((name, link) -> link.peers().forEach(peer -> {
             String otherName = linkNamesBySitePair.put(Set.of(link.site(), peer), name);
@@ -106,6 +110,16 @@ public record MirrorConfig(
     /** Returns the names of all sites but {@code site}, in file order. */
     public List<String> getOtherSites(String site) {
         return sites.keySet().stream().filter(name -> !name.equals(site)).toList();
+    }
+
+    /** Returns the route {@code name}, or throws {@link IllegalArgumentException}. */
+    public RouteConfig getRoute(String name) {
+        RouteConfig route = routes.get(name);
+        if (route == null) {
+            throw new IllegalArgumentException("unknown route '" + name + "'"
+                    + (routes.isEmpty() ? "; add it to the key 'routes'" : Suggestions.suggest(name, routes.keySet())));
+        }
+        return route;
     }
 
     /** Returns the site {@code name}, or throws {@link IllegalArgumentException}. */

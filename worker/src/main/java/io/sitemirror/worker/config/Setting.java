@@ -9,6 +9,9 @@ import java.lang.annotation.Target;
 @Retention(RetentionPolicy.RUNTIME)
 @Target(ElementType.RECORD_COMPONENT)
 @interface Setting {
+    /** The key, if that cannot be a Java name. */
+    String key() default "";
+
     /** The text in the generated reference. */
     String description();
 

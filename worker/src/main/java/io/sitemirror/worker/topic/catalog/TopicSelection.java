@@ -39,7 +39,8 @@ public record TopicSelection(
                 new TopicsConfig(include, exclude, List.of(), List.of()),
                 config.groups(),
                 config.replication(),
-                config.migration());
+                config.migration(),
+                config.routes());
     }
 
     public int getEncodedSize() {

@@ -1,5 +1,6 @@
-package io.sitemirror.gateway.numbering;
+package io.sitemirror.worker.route;
 
+import io.sitemirror.worker.config.RouteConfig;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -14,13 +15,11 @@ public record SiteSlots(int slotCount, List<String> sites) {
     /** A prime, because round-robin assignors are unbalanced if the member count shares a factor with it. */
     public static final int DEFAULT_SLOT_COUNT = 7;
 
-    public static final int MAX_SLOT_COUNT = 37;
-
     public SiteSlots {
         sites = List.copyOf(sites);
-        if (slotCount < 1 || slotCount > MAX_SLOT_COUNT) {
+        if (slotCount < 1 || slotCount > RouteConfig.MAX_SLOT_COUNT) {
             throw new IllegalArgumentException(
-                    "slotCount must be between 1 and %d, but is %d".formatted(MAX_SLOT_COUNT, slotCount));
+                    "slotCount must be between 1 and %d, but is %d".formatted(RouteConfig.MAX_SLOT_COUNT, slotCount));
         }
         if (sites.size() > slotCount || Set.copyOf(sites).size() < sites.size()) {
             throw new IllegalArgumentException(

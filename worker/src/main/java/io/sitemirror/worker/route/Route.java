@@ -1,0 +1,90 @@
+package io.sitemirror.worker.route;
+
+import io.sitemirror.worker.config.MirrorConfig;
+import io.sitemirror.worker.config.RouteConfig;
+import java.nio.charset.StandardCharsets;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One generation of a route. No position depends on it, so a gateway that follows an earlier generation skips nothing.
+ *
+ * @param generation counts the switches, from 1
+ * @param decisionTimeMs the wall-clock time of the switch, raised above that of the generation that it replaced; 0 for a
+ *     new route. It orders switches that did not see each other.
+ */
+public record Route(String name, int generation, String activeSite, SiteSlots slots, long decisionTimeMs) {
+    /** The compacted topic of each site. Every generation has its own key, so a late write replaces no later one. */
+    public static final String TOPIC = "__sitemirror.routes";
+
+    private static final String KEY_PREFIX = "v1/";
+    private static final Comparator<Route> ORDER = Comparator.comparingLong(Route::decisionTimeMs)
+            .thenComparingInt(Route::generation)
+            .thenComparingInt(route -> -route.getActiveSlot());
+
+    public Route {
+        RouteConfig.validateName(name);
+        if (generation < 1 || !slots.sites().contains(activeSite)) {
+            throw new IllegalArgumentException(
+                    "Route '%s' needs a positive generation and one of the sites %s, but has %d and '%s'"
+                            .formatted(name, slots.sites(), generation, activeSite));
+        }
+    }
+
+    /** Returns the first generation of a route of {@code config}, which every switch replaces. */
+    public static Route createInitial(String name, MirrorConfig config) {
+        RouteConfig route = config.getRoute(name);
+        return new Route(
+                name,
+                1,
+                route.sites().get(0),
+                new SiteSlots(route.slots(), List.copyOf(config.sites().keySet())),
+                0);
+    }
+
+    /** Returns the next generation, in which the new sites among {@code configuredSites} have slots too. */
+    public Route createSuccessor(String site, List<String> configuredSites, long nowMs) {
+        return new Route(
+                name, generation + 1, site, slots.addSites(configuredSites), Math.max(nowMs, decisionTimeMs + 1));
+    }
+
+    /** Returns whether this generation replaces {@code other}. */
+    public boolean supersedes(@Nullable Route other) {
+        return other == null || ORDER.compare(this, other) > 0;
+    }
+
+    public int getActiveSlot() {
+        return slots.sites().indexOf(activeSite);
+    }
+
+    /** Returns {@code v1/NAME/GENERATION/SITE/DECISION_TIME}. */
+    public String encodeKey() {
+        return KEY_PREFIX + name + "/" + generation + "/" + activeSite + "/" + decisionTimeMs;
+    }
+
+    /** Returns {@code SLOT_COUNT SITE SITE ...}. */
+    public byte[] encodeValue() {
+        return (slots.slotCount() + " " + String.join(" ", slots.sites())).getBytes(StandardCharsets.UTF_8);
+    }
+
+    /**
+     * Returns the route in a record of {@link #TOPIC}, or null if that has a later format or no value.
+     *
+     * @throws IllegalArgumentException if the record is malformed
+     */
+    public static @Nullable Route decodeRecord(byte @Nullable [] key, byte @Nullable [] value) {
+        String keyText = key == null ? "" : new String(key, StandardCharsets.UTF_8);
+        if (value == null || !keyText.startsWith(KEY_PREFIX)) {
+            return null;
+        }
+        String[] keyFields = keyText.split("/", -1);
+        if (keyFields.length != 5) {
+            throw new IllegalArgumentException("The key '" + keyText + "' in " + TOPIC + " does not have 5 fields");
+        }
+        List<String> fields = List.of(new String(value, StandardCharsets.UTF_8).split(" ", -1));
+        SiteSlots slots = new SiteSlots(Integer.parseInt(fields.get(0)), fields.subList(1, fields.size()));
+        return new Route(
+                keyFields[1], Integer.parseInt(keyFields[2]), keyFields[3], slots, Long.parseLong(keyFields[4]));
+    }
+}
