@@ -186,6 +186,7 @@ final class Worker {
                 shared.internalTopics(),
                 offsetSyncs::createTranslator,
                 catalogStore::storeRefillRelease));
+        checkpoints.serveGateways(offsetSyncs.getOriginHistories());
         sink.deferCopyingWhile(checkpoints::isImportPending);
         sink.holdCopiesWhile(checkpoints::isRefillHeld);
         sink.throttleBacklogWhile(checkpoints::arePositionsBehind);

@@ -1,7 +1,9 @@
 package io.sitemirror.worker.history;
 
+import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.kafka.TopicIds;
 import io.sitemirror.worker.proto.HistoryEntries;
+import io.sitemirror.worker.proto.OriginCoordinates;
 import java.net.ProtocolException;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,5 +76,18 @@ public final class HistoryCodec {
         } catch (IllegalArgumentException e) {
             throw new ProtocolException(e.getMessage());
         }
+    }
+
+    public static OriginCoordinates encodePosition(OriginPosition position) {
+        return OriginCoordinates.newBuilder()
+                .setTopicId(TopicIds.toProto(position.topicId()))
+                .setLeaderEpoch(position.leaderEpoch())
+                .setOffset(position.offset())
+                .build();
+    }
+
+    public static OriginPosition decodePosition(OriginCoordinates message) {
+        return new OriginPosition(
+                TopicIds.fromProto(message.getTopicId()), message.getLeaderEpoch(), message.getOffset());
     }
 }

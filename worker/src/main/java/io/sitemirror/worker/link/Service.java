@@ -15,7 +15,8 @@ public enum Service {
     TOPICS_RELAY(11, Lane.CONTROL),
     BUDGET_RELAY(12, Lane.CONTROL),
     CHECKPOINTS_RELAY(13, Lane.CONTROL),
-    COPIED_TOPICS(20, Lane.CONTROL);
+    COPIED_TOPICS(20, Lane.CONTROL),
+    GATEWAY(30, Lane.CONTROL);
 
     private final int wireId;
     private final Lane lane;

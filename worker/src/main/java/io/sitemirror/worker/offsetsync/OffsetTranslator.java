@@ -7,6 +7,7 @@ import io.sitemirror.worker.history.OriginHistory;
 import io.sitemirror.worker.proto.AdoptedRecord;
 import io.sitemirror.worker.proto.CopyEnd;
 import io.sitemirror.worker.proto.EndedEpoch;
+import io.sitemirror.worker.proto.LogDescription;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -63,6 +64,11 @@ public interface OffsetTranslator {
     /** Converts an offset of the deleted copy {@code topicId}, which {@code partition} has replaced. Empty if that is impossible. */
     default @Nullable List<ConvertedCommit> convertDeletedOffset(TopicPartition partition, Uuid topicId, long offset) {
         return List.of();
+    }
+
+    /** Returns the segments and producers of a copy's offset map, or null while that is being loaded. Callers must poll. */
+    default LogDescription.@Nullable Builder describeMap(TopicPartition partition) {
+        return null;
     }
 
     /** Returns all gaps of a copy, or null while its offset map is being loaded. The change listener need not be called. */

@@ -11,6 +11,7 @@ import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.kafka.group.BrokerGroupWriter;
 import io.sitemirror.worker.link.Transport;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
+import io.sitemirror.worker.offsetsync.OriginHistories;
 import io.sitemirror.worker.position.session.ShardContext;
 import io.sitemirror.worker.position.session.ShardId;
 import io.sitemirror.worker.position.shell.MachineEngine;
@@ -119,6 +120,11 @@ public final class CheckpointService implements AutoCloseable {
                                     mirror, mirror.getOwners(site).size()));
         });
         return service;
+    }
+
+    /** Starts answering the queries of gateways. */
+    public void serveGateways(OriginHistories histories) {
+        eventLoop.execute(() -> Objects.requireNonNull(mirror).serveGateways(histories));
     }
 
     /** Returns this worker's share of the imports, with one entry per other site. */

@@ -10,10 +10,13 @@ import io.sitemirror.worker.link.Requests;
 import io.sitemirror.worker.link.Service;
 import io.sitemirror.worker.link.Transport;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
+import io.sitemirror.worker.offsetsync.OriginHistories;
 import io.sitemirror.worker.position.engine.ShardEngine;
 import io.sitemirror.worker.position.exchange.ExportSession;
 import io.sitemirror.worker.position.exchange.ImportDelayMonitor;
 import io.sitemirror.worker.position.exchange.SiteImporter;
+import io.sitemirror.worker.position.gateway.GatewayServer;
+import io.sitemirror.worker.position.gateway.LogDescriber;
 import io.sitemirror.worker.position.session.ShardContext;
 import io.sitemirror.worker.position.session.ShardPosition;
 import io.sitemirror.worker.position.state.MirrorScope;
@@ -149,6 +152,14 @@ final class PositionMirror {
         tickTimer.startTicks();
         applyConfiguration();
         runTick();
+    }
+
+    void serveGateways(OriginHistories histories) {
+        new GatewayServer(
+                        site,
+                        new GatewayPositions(site, this),
+                        new LogDescriber(scheduler, catalog, histories, offsets))
+                .start(transport, scheduler);
     }
 
     /** Permits running the assigned shards, which need the internal topics. */

@@ -31,6 +31,7 @@ import io.sitemirror.worker.offsetsync.search.HistoryMatch;
 import io.sitemirror.worker.offsetsync.store.RangeArchive;
 import io.sitemirror.worker.offsetsync.store.SyncStore;
 import io.sitemirror.worker.proto.CopyEnd;
+import io.sitemirror.worker.proto.LogDescription;
 import io.sitemirror.worker.topic.AdoptedPrefix;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
@@ -348,6 +349,17 @@ final class CopyTranslator extends PartitionTranslator implements TailProbe.List
     List<OriginGap> findGaps() {
         prepareQuery();
         return storeLoaded ? storedMap.getGapsBefore(Long.MAX_VALUE) : null;
+    }
+
+    LogDescription.@Nullable Builder describeMap() {
+        prepareQuery();
+        return storeLoaded
+                ? LogDescription.newBuilder()
+                        .addAllSegments(storedMap.segments().stream()
+                                .map(Segment::toProto)
+                                .toList())
+                        .addAllSinkProducerIds(storedMap.sinkProducerIds())
+                : null;
     }
 
     /** The syncs of a deleted copy outlive it. Without headers, only their retained ranges give an exact result. */

@@ -23,6 +23,7 @@ import io.sitemirror.worker.offsetsync.store.SyncStore;
 import io.sitemirror.worker.proto.AdoptedRecord;
 import io.sitemirror.worker.proto.CopyEnd;
 import io.sitemirror.worker.proto.EndedEpoch;
+import io.sitemirror.worker.proto.LogDescription;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.runtime.Scheduler;
 import io.sitemirror.worker.status.ProblemRegistry;
@@ -161,6 +162,11 @@ public final class SiteTranslator implements OffsetTranslator {
         return getTranslator(partition) instanceof CopyTranslator translator
                 ? translator.convertDeletedOffset(topicId, offset)
                 : List.of();
+    }
+
+    @Override
+    public LogDescription.@Nullable Builder describeMap(TopicPartition partition) {
+        return getTranslator(partition) instanceof CopyTranslator translator ? translator.describeMap() : null;
     }
 
     @Override

@@ -13,6 +13,8 @@ import io.sitemirror.worker.position.store.ClampedStore;
 import io.sitemirror.worker.position.store.StoredState;
 import io.sitemirror.worker.position.wire.WireVersion;
 import io.sitemirror.worker.proto.CheckpointGeneration;
+import io.sitemirror.worker.proto.GatewayAnswer;
+import io.sitemirror.worker.proto.GroupStartQuery;
 import io.sitemirror.worker.proto.PositionsRequest;
 import io.sitemirror.worker.proto.PositionsResponse;
 import io.sitemirror.worker.proto.StoredShardProgress;
@@ -146,6 +148,11 @@ public interface ShardEngine extends ShardReader.Target, StoredState, ExchangeSt
 
     /** Adds the groups for which a refilled copy must wait, and the shard unless it lacks one of {@code copies}. */
     void describeRefills(Map<String, String> copies, PositionsResponse.Builder response);
+
+    /** Returns where the consumers of a group of this shard must start, or why that is not known yet. */
+    default GatewayAnswer.Builder describeStart(GroupStartQuery query) {
+        return GatewayAnswer.newBuilder().setFailure("This position engine does not serve gateways");
+    }
 
     void close();
 }

@@ -20,6 +20,8 @@ import io.sitemirror.worker.position.store.ClampedStore;
 import io.sitemirror.worker.position.wire.CheckpointDecoder;
 import io.sitemirror.worker.position.wire.WireVersion;
 import io.sitemirror.worker.proto.CheckpointGeneration;
+import io.sitemirror.worker.proto.GatewayAnswer;
+import io.sitemirror.worker.proto.GroupStartQuery;
 import io.sitemirror.worker.proto.PositionsResponse;
 import io.sitemirror.worker.proto.ReplicatedGroup;
 import io.sitemirror.worker.proto.StoredShardProgress;
@@ -343,6 +345,11 @@ public final class MachineEngine implements ShardEngine {
     @Override
     public void describeRefills(Map<String, String> copies, PositionsResponse.Builder response) {
         new GroupQueries(table, summary, view, context).describeRefills(copies, response);
+    }
+
+    @Override
+    public GatewayAnswer.Builder describeStart(GroupStartQuery query) {
+        return new StartDescriber(table, view, reachability, context).describeStart(query);
     }
 
     @Override

@@ -1,0 +1,98 @@
+package io.sitemirror.worker.position.core;
+
+import io.sitemirror.worker.offsetsync.LocalPosition;
+import io.sitemirror.worker.position.core.Position.Flag;
+import io.sitemirror.worker.position.model.TranslationState;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides where a consumer that starts now must start. That differs from the committed offset if its members have joined
+ * before a translation, which {@link OffsetPlanner} may then no longer commit. It changes nothing.
+ */
+public final class StartPlanner {
+    /** The result of {@link #planStart}. */
+    public sealed interface Start {}
+
+    /** The start is not known until the position has been planned again. */
+    public record Pending(String cause) implements Start {}
+
+    /**
+     * The consumer starts at the committed offset, or without one.
+     *
+     * @param local whether that also applies to a later commit at this site
+     * @param beforeGap whether the offset precedes its checkpoint
+     */
+    public record Committed(boolean local, boolean beforeGap) implements Start {}
+
+    /** The consumer starts at {@code translation}, which may not be committed yet. */
+    public record Translated(Translation translation) implements Start {}
+
+    private StartPlanner() {}
+
+    public static Start planStart(Group group, int index, LogView log) {
+        Position position = group.readPosition(index);
+        OffsetPlan plan = OffsetPlanner.planOffset(group, index, log);
+        if (plan instanceof OffsetPlan.Keep keep) {
+            return new Committed(
+                    keep.state() == TranslationState.LOCAL || !group.settings.included(),
+                    precedesGap(keep.translation()));
+        }
+        if (!position.hasOffset()) {
+            // A first commit that preceded the translation would start a lineage of its own.
+            return new Pending("its first translation is not committed yet");
+        }
+        if (plan instanceof OffsetPlan.Commit commit) {
+            return new Translated(commit.translation());
+        }
+        if (plan.getState() != TranslationState.ACTIVE) {
+            return new Pending("its translation waits for " + describeWait(plan));
+        }
+        CheckpointSelector selector = new CheckpointSelector(group, position, log);
+        if (!selector.hasCandidates()) {
+            return new Committed(false, false);
+        }
+        Translation translation = selector.selectTranslation();
+        if (translation == null) {
+            return new Pending("its translation waits for a lookup");
+        }
+        return replacesOffset(position, selector, translation)
+                ? new Translated(translation)
+                : new Committed(selector.isOwnCommit(translation.checkpoint()), false);
+    }
+
+    /** Returns whether a checkpoint of {@code position} has a rewind that no checkpoint of {@code site} has. */
+    public static boolean isRewoundAfter(Position position, String site) {
+        List<Checkpoint> checkpoints = position.listCheckpoints(site);
+        Lineage known = checkpoints.stream().map(Checkpoint::getLineage).reduce(Lineage.ROOT, Lineage::join);
+        return position.listVersions().stream().anyMatch(version -> isRewind(known, version.lineage()));
+    }
+
+    /** Returns whether {@code translation} stops before records that the committing site lacks. */
+    public static boolean precedesGap(@Nullable Translation translation) {
+        return translation != null && translation.local().kind() == LocalPosition.Kind.BEFORE_GAP;
+    }
+
+    private static boolean replacesOffset(Position position, CheckpointSelector selector, Translation translation) {
+        if (selector.isOwnCommit(translation.checkpoint())) {
+            return false;
+        }
+        if (isRewind(position.lineage, translation.lineage())) {
+            return true;
+        }
+        if (translation.local().offset() < position.offset) {
+            return precedesGap(translation) || translation.local().kind() == LocalPosition.Kind.DIVERGED;
+        }
+        return !selector.mayBeInLostHistory(translation.checkpoint())
+                && !position.hasFlag(Flag.UNEXPLAINED_REWIND)
+                && !position.needsReplayCheck();
+    }
+
+    private static boolean isRewind(Lineage earlier, Lineage later) {
+        return earlier.lacksRewind(later) || earlier.generation() < later.generation();
+    }
+
+    private static String describeWait(OffsetPlan plan) {
+        return plan instanceof OffsetPlan.Wait wait ? wait.reason().toString() : "the next transaction";
+    }
+}

@@ -1,0 +1,119 @@
+package io.sitemirror.worker.position.shell;
+
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.history.HistoryCodec;
+import io.sitemirror.worker.position.core.OffsetPlanner;
+import io.sitemirror.worker.position.core.Position;
+import io.sitemirror.worker.position.core.StartPlanner;
+import io.sitemirror.worker.position.core.Translation;
+import io.sitemirror.worker.position.engine.ShardEngine;
+import io.sitemirror.worker.position.state.MirrorScope;
+import io.sitemirror.worker.proto.GatewayAnswer;
+import io.sitemirror.worker.proto.GroupStart;
+import io.sitemirror.worker.proto.GroupStartQuery;
+import io.sitemirror.worker.proto.PartitionStart;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/** Tells a gateway where the consumers of a group must start. It changes nothing. */
+record StartDescriber(
+        GroupTable table, PartitionView view, SiteReachability reachability, ShardEngine.Context context) {
+    GatewayAnswer.Builder describeStart(GroupStartQuery query) {
+        boolean mirrored = table.getScope().includesGroup(query.getGroup());
+        String awaitedSite = mirrored ? findAwaitedSite(query.getMaxAgeMs()) : null;
+        if (awaitedSite != null) {
+            return GatewayAnswer.newBuilder()
+                    .setFailure("The latest checkpoints of site " + awaitedSite + " have not arrived yet");
+        }
+        TrackedGroup group = mirrored ? table.groups.get(query.getGroup()) : null;
+        GroupStart.Builder result = GroupStart.newBuilder();
+        for (GroupStartQuery.Topic topic : query.getTopicsList()) {
+            for (int index : topic.getPartitionsList()) {
+                result.addPartitions(
+                        group == null
+                                ? PartitionStart.newBuilder()
+                                        .setCommittedOffset(Position.NO_OFFSET)
+                                        .setLocal(true)
+                                : describePartition(
+                                        group, new TopicPartition(topic.getName(), index), query.getFormerSite()));
+            }
+        }
+        if (group != null && result.getPartitionsList().stream().anyMatch(start -> start.getCommittedOffset() < 0)) {
+            describeOtherPartitions(group, result);
+        }
+        return GatewayAnswer.newBuilder().setGroup(result);
+    }
+
+    /** Returns a reachable site whose last complete import is older than {@code maxAgeMs}, or null. */
+    private @Nullable String findAwaitedSite(long maxAgeMs) {
+        MirrorScope scope = table.getScope();
+        for (String site : scope.configuredSites()) {
+            Long receivedNanos = context.importProgress().getReceivedNanos(site);
+            boolean current = receivedNanos != null
+                    && TimeUnit.NANOSECONDS.toMillis(table.clock.getNanoTime() - receivedNanos) <= maxAgeMs;
+            if (!current
+                    && !site.equals(scope.site())
+                    && !reachability.getOutageStartsMs().containsKey(site)) {
+                return site;
+            }
+        }
+        return null;
+    }
+
+    private PartitionStart.Builder describePartition(TrackedGroup group, TopicPartition partition, String formerSite) {
+        TrackedPosition tracked = group.findTracked(partition);
+        long committedOffset = tracked == null ? Position.NO_OFFSET : tracked.getCommittedOffset();
+        PartitionStart.Builder result = PartitionStart.newBuilder().setCommittedOffset(committedOffset);
+        if (committedOffset < 0
+                && (!table.getScope().includesPartition(partition) || table.groupsToSeed.contains(group))) {
+            return result.setPendingCause("the workers have not decided yet whether it is new to the group");
+        }
+        if (tracked == null) {
+            // A group beyond the limits gets no seeds, so any of its partitions can be new.
+            return result.setLocal(true).setSeeded(group.findExceededLimit() != null);
+        }
+        Position position = tracked.readPosition();
+        StartPlanner.Start start = StartPlanner.planStart(group, tracked.index, view.select(tracked));
+        OriginPosition unclamped = position.unclamped;
+        if (start instanceof StartPlanner.Pending pending) {
+            return result.setPendingCause(pending.cause());
+        } else if (start instanceof StartPlanner.Committed committed) {
+            result.setLocal(committed.local()).setBeforeGap(committed.beforeGap());
+        } else if (start instanceof StartPlanner.Translated translated) {
+            Translation translation = translated.translation();
+            unclamped = translation.unclamped();
+            result.setTranslatedOffset(translation.local().offset())
+                    .setTranslatedMetadata(translation.getMetadata())
+                    .setBeforeGap(StartPlanner.precedesGap(translation));
+        }
+        if (unclamped != null) {
+            result.setUnclamped(HistoryCodec.encodePosition(unclamped));
+        }
+        return result.setSeeded(committedOffset < 0 && position.hasFlag(Position.Flag.SEEDED))
+                .setRunning(result.getLocal()
+                        && position.hasOwnCommit()
+                        && OffsetPlanner.hasRunningClient(group, tracked.index, view.getCurrentTimeMs()))
+                .setRewound(StartPlanner.isRewoundAfter(position, formerSite));
+    }
+
+    /** Adds what decides about a partition without an offset. */
+    private void describeOtherPartitions(TrackedGroup group, GroupStart.Builder result) {
+        String site = table.getScope().site();
+        boolean suspended = group.isSuspended(view.getCurrentTimeMs());
+        Set<String> committedTopics = new TreeSet<>();
+        for (Position position : group.readPositions()) {
+            if (position.hasOffset()) {
+                committedTopics.add(position.partition.topic());
+            }
+            if (!suspended
+                    && position.checkpoints.stream()
+                            .anyMatch(checkpoint -> !checkpoint.getSite().equals(site))) {
+                result.setRanElsewhere(true);
+            }
+        }
+        result.addAllCommittedTopics(committedTopics);
+    }
+}
