@@ -6,7 +6,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** East still lists a silent member when the group has run at Harbor, and is deleted there. */
-@BothEngines
+@MachineEngineOnly
 class DeadMemberDeletionTest extends CommitScenario {
     @BeforeEach
     void joinAtEast() {
@@ -36,7 +36,6 @@ class DeadMemberDeletionTest extends CommitScenario {
     }
 
     @Test
-    @LegacyBehavior(LegacyBehavior.Deletion.LAST_ACTIVE_SITE)
     void memberThatCommitsKeepsItsPositionAtAllSites() {
         runAndDeleteAtHarbor();
         commitAndWait(east, 150);
@@ -46,12 +45,13 @@ class DeadMemberDeletionTest extends CommitScenario {
     }
 
     @Test
-    @LegacyBehavior(LegacyBehavior.Deletion.LAST_ACTIVE_SITE)
-    void memberThatOutlastsItsSessionTimeoutKeepsItsPositionAtAllSites() {
+    void memberThatOutlastsItsSessionTimeoutWithdrawsTheDeletedRunAtItsNextCommit() {
         runAndDeleteAtHarbor();
         mesh.advanceSeconds(55);
+        assertPositions(180, 150, -1);
 
-        assertPositions(150, 150, 150);
+        commitAndWait(east, 160);
+        assertPositions(160, 160, 160);
     }
 
     @Test

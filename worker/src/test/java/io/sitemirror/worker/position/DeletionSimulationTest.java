@@ -5,16 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sitemirror.worker.testing.Seeds;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** A group moves, is deleted and reuses its ID in random order, during cuts and takeovers. */
+@MachineEngineOnly
 class DeletionSimulationTest {
     @Test
-    void deletionIsFinalOnlyWhereTheGroupLastRanAndAReusedIdSkipsNothing() {
+    void deletionsAndReusedIdsSkipNothing() {
         Seeds.runAll(seed -> new Scenario(seed).runEpisodes());
     }
 
@@ -36,6 +40,15 @@ class DeletionSimulationTest {
 
         /** Where the group has run since the last cut ended. */
         private final List<SimulatedSite> sitesWithRuns = new ArrayList<>();
+
+        /** The sites whose deletion no commit has acknowledged, and which may therefore have no offsets. */
+        private final Set<SimulatedSite> deletedSites = new HashSet<>();
+
+        /** By site and origin, the last commit. A site keeps it during a conflict. */
+        private final Map<List<String>, Long> lastCommits = new HashMap<>();
+
+        /** Where the group has restarted without offsets since the last cut ended, or null. */
+        private @Nullable SimulatedSite restartSite;
 
         private SimulatedSite lastSite;
 
@@ -103,22 +116,35 @@ class DeletionSimulationTest {
         }
 
         private void runConsumer(SimulatedSite site, boolean commitsAllOrigins) {
+            if (!lastCommits.isEmpty() && ORIGINS.stream().allMatch(origin -> site.fetchPosition(GROUP, origin) < 0)) {
+                // The restart after a deletion is a reset of all partitions.
+                processedOffsets.clear();
+                restartSite = site;
+            }
+            deletedSites.removeIf(deleted -> mesh.isConnected(site, deleted));
             lastSite = site;
             sitesWithRuns.add(site);
             if (subscribes) {
                 site.joinGroup(GROUP, ORIGINS);
             }
+            // A run that has not seen the restart is superseded by it.
+            boolean missesRestart = restartSite != null && !mesh.isConnected(site, restartSite);
             int originMask = commitsAllOrigins ? 7 : random.nextInt(1, 8);
             StringBuilder event = new StringBuilder("run at " + site.name);
             for (String origin : ORIGINS) {
                 if ((originMask & (1 << ORIGINS.indexOf(origin))) != 0) {
                     long offset = Math.max(0, site.fetchPosition(GROUP, origin)) + random.nextInt(1, 100);
                     site.commitPosition(GROUP, origin, offset);
-                    processedOffsets.merge(origin, offset, Math::max);
+                    lastCommits.put(List.of(site.name, origin), offset);
+                    if (!missesRestart) {
+                        processedOffsets.merge(origin, offset, Math::max);
+                    }
                     event.append(" %s=%d".formatted(origin, offset));
                 }
             }
-            ORIGINS.forEach(origin -> lastOffsets.put(origin, site.fetchPosition(GROUP, origin)));
+            if (!missesRestart) {
+                ORIGINS.forEach(origin -> lastOffsets.put(origin, Math.max(0, site.fetchPosition(GROUP, origin))));
+            }
             events.add(event.toString());
             mesh.advanceSeconds(2);
             if (subscribes) {
@@ -129,6 +155,7 @@ class DeletionSimulationTest {
 
         private void deleteGroup(SimulatedSite site) {
             events.add("delete at " + site.name);
+            deletedSites.add(site);
             ORIGINS.stream()
                     .filter(origin -> site.fetchPosition(GROUP, origin) >= 0)
                     .forEach(origin -> site.coordinator.commitOffset(GROUP, site.getPartition(origin), null));
@@ -149,6 +176,7 @@ class DeletionSimulationTest {
         private void endFaults() {
             events.add("end faults");
             sitesWithRuns.clear();
+            restartSite = null;
             mesh.restoreAll();
             mesh.advanceSeconds(10);
         }
@@ -158,16 +186,33 @@ class DeletionSimulationTest {
             sites.forEach(this::checkSite);
         }
 
+        /** A restart beyond another site's run is a conflict, which the operator resolves. */
         private void checkPositions() {
             checkDeletion(mesh.sites);
+            if (ORIGINS.stream().anyMatch(origin -> lastSite.hasConflict(GROUP, origin))) {
+                events.add("resolve at " + lastSite.name);
+                lastSite.resolveConflicts(GROUP);
+                checkDeletion(mesh.sites);
+                assertThat(ORIGINS)
+                        .as("conflicts after %s", events)
+                        .noneMatch(origin -> lastSite.hasConflict(GROUP, origin));
+            }
         }
 
         /** A seed is as good as no offset. */
         private void checkSite(SimulatedSite site) {
             for (String origin : ORIGINS) {
-                assertThat(Math.max(0, site.fetchPosition(GROUP, origin)))
+                long position = site.fetchPosition(GROUP, origin);
+                boolean conflict = site.hasConflict(GROUP, origin);
+                if (conflict && position == lastCommits.getOrDefault(List.of(site.name, origin), -1L)) {
+                    continue;
+                }
+                boolean mayRepeat = (position < 0 && deletedSites.contains(site)) || conflict;
+                assertThat(Math.max(0, position))
                         .as("position in the topic of %s at %s after %s", origin, site.name, events)
-                        .isBetween(lastOffsets.getOrDefault(origin, 0L), processedOffsets.getOrDefault(origin, 0L));
+                        .isBetween(
+                                mayRepeat ? 0 : lastOffsets.getOrDefault(origin, 0L),
+                                processedOffsets.getOrDefault(origin, 0L));
             }
         }
 

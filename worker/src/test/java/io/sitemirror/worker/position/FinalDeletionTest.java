@@ -2,9 +2,7 @@ package io.sitemirror.worker.position;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sitemirror.worker.position.query.FailoverReport;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
@@ -13,11 +11,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Removals that only timestamps show to be deletions at the site where the group last ran. */
+@MachineEngineOnly
 class FinalDeletionTest extends CommitScenario {
     /** Harbor knows of the run at North, but not of the one at East. */
     @ParameterizedTest
     @CsvSource({"0, false", "0, true", "1, false", "1, true"})
-    @LegacyBehavior(LegacyBehavior.Deletion.LAST_ACTIVE_SITE)
     void deletionDuringACutIsFinalIfTheGroupRanElsewhereBefore(int siteIndex, boolean takeover) {
         mesh.isolateSite(harbor);
         mesh.advanceSeconds(5);
@@ -32,7 +30,6 @@ class FinalDeletionTest extends CommitScenario {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    @LegacyBehavior(LegacyBehavior.Deletion.LAST_ACTIVE_SITE)
     void deletedTrialRunRetiresNoGroupThatMovedBeforeItAndRanAfterIt(boolean takeover) {
         mesh.isolateSite(harbor);
         runConsumer(east, ORIGIN, 200);
@@ -42,7 +39,7 @@ class FinalDeletionTest extends CommitScenario {
 
         endCut(takeover);
 
-        assertPositions(300, 300, 300);
+        assertPositions(300, 300, -1);
     }
 
     @ParameterizedTest
@@ -92,7 +89,7 @@ class FinalDeletionTest extends CommitScenario {
     }
 
     @Test
-    void deletionOfAnEarlierRunAfterACutIsUndone() {
+    void deletionOfAnEarlierRunAfterACutIsLocal() {
         mesh.isolateSite(harbor);
         runConsumer(harbor, ORIGIN, 300);
         runConsumer(north, ORIGIN, 400);
@@ -101,12 +98,11 @@ class FinalDeletionTest extends CommitScenario {
         deleteGroup(harbor);
         mesh.advanceSeconds(10);
 
-        assertPositions(400, 400, 400);
+        assertPositions(400, 400, -1);
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    @LegacyBehavior(LegacyBehavior.Deletion.LAST_ACTIVE_SITE)
     void deletedOffsetOfATopicThatAnAssignGroupHasNotCommittedSinceItsMoveStaysDeleted(boolean replayed) {
         moveAssignGroupToEast();
         if (replayed) {
@@ -158,11 +154,11 @@ class FinalDeletionTest extends CommitScenario {
     /** Kafka Connect resets one partition of a sink in this way. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    @LegacyBehavior(LegacyBehavior.Deletion.LAST_ACTIVE_SITE)
-    void deletedOffsetOfOneSubscribedPartitionIsResetAtAllSites(boolean commitsAtEast) {
+    void deletedOffsetOfOneSubscribedPartitionIsResetAtAllSitesByTheRestart(boolean commitsAtEast) {
         moveTwoPartitionsToEast(commitsAtEast);
 
         removeOffsetAtEast();
+        runConsumer(east, "east", 8);
 
         assertPositions(0, -1, 0);
         assertThat(mesh.sites)
@@ -181,19 +177,13 @@ class FinalDeletionTest extends CommitScenario {
     }
 
     @Test
-    @LegacyBehavior(LegacyBehavior.Deletion.LAST_ACTIVE_SITE)
-    void removalOfOneSubscribedPartitionThatMayBeAnExpiryMakesAMoveInexact() {
+    void expiredOffsetOfOneSubscribedPartitionIsRestored() {
         moveTwoPartitionsToEast(true);
         mesh.advanceSeconds(180);
 
         removeOffsetAtEast();
 
-        assertPositions(300, -1, 300);
-        List<FailoverReport> reports = new ArrayList<>();
-        new SimulatedCommands(mesh, reports::add).runFailover(north, GROUP, Duration.ofSeconds(15));
-        assertThat(reports.get(reports.size() - 1).groups())
-                .map(FailoverReport.Group::state)
-                .containsExactly(FailoverReport.State.INEXACT);
+        assertPositions(300, 300, 300);
     }
 
     /** North's last commit reaches East after the group has already run there. */
@@ -222,7 +212,6 @@ class FinalDeletionTest extends CommitScenario {
     }
 
     @Test
-    @LegacyBehavior(LegacyBehavior.Deletion.LAST_ACTIVE_SITE)
     void deletionDuringACutIsFinalAfterRunsThatEndedThreeSecondsApart() {
         mesh.isolateSite(harbor);
         mesh.advanceSeconds(5);
@@ -251,8 +240,7 @@ class FinalDeletionTest extends CommitScenario {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    @LegacyBehavior(LegacyBehavior.Deletion.LAST_ACTIVE_SITE)
-    void restartAfterADeletionDuringACutResetsNoGroupThatHasMembersElsewhere(boolean restartedThere) {
+    void restartAfterADeletionDuringACutRewindsAGroupThatHadMembersElsewhere(boolean restartedThere) {
         runConsumer(harbor, ORIGIN, 150);
         mesh.isolateSite(harbor);
         if (restartedThere) {
@@ -265,7 +253,7 @@ class FinalDeletionTest extends CommitScenario {
         east.leaveGroup(GROUP);
         mesh.advanceSeconds(10);
 
-        assertPositions(200, 200, 200);
+        assertPositions(0, 0, -1);
     }
 
     /** Harbor's last commit arrives first, and the time at which its run ended only afterwards. */

@@ -21,6 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A deletion where the group last ran is final, and one at a former site changes nothing. */
+@MachineEngineOnly
 class GroupDeletionTest extends CommitScenario {
     /** Kafka Connect resets a sink in this way. */
     @Test
@@ -65,7 +66,7 @@ class GroupDeletionTest extends CommitScenario {
 
         mesh.restoreAll();
         mesh.advanceSeconds(15);
-        assertPositions(EngineChoice.select(LegacyBehavior.Deletion.LAST_ACTIVE_SITE, 500, 900), -1, 900);
+        assertPositions(500, -1, 900);
     }
 
     @ParameterizedTest
@@ -89,7 +90,6 @@ class GroupDeletionTest extends CommitScenario {
 
     @ParameterizedTest
     @CsvSource({"900, 200", "110, 600"})
-    @LegacyBehavior(LegacyBehavior.Deletion.LAST_ACTIVE_SITE)
     void deletedTrialRunAtACutOffSiteMovesNoGroupThatRanMeanwhile(long trialPosition, long position) {
         mesh.isolateSite(harbor);
         runConsumer(harbor, ORIGIN, trialPosition);
@@ -99,12 +99,13 @@ class GroupDeletionTest extends CommitScenario {
         mesh.restoreAll();
         mesh.advanceSeconds(15);
 
-        assertPositions(position, position, position);
+        assertPositions(position, position, -1);
+        commitAndWait(north, position + 1);
+        assertPositions(position + 1, position + 1, position + 1);
     }
 
     @ParameterizedTest
     @ValueSource(longs = {110, 900})
-    @LegacyBehavior(LegacyBehavior.Deletion.LAST_ACTIVE_SITE)
     void deletedTrialRunAtACutOffSiteMovesNoOffsetAfterATakeover(long trialPosition) {
         mesh.isolateSite(harbor);
         runConsumer(harbor, ORIGIN, trialPosition);
@@ -114,7 +115,7 @@ class GroupDeletionTest extends CommitScenario {
 
         mesh.restoreAll();
         mesh.advanceSeconds(15);
-        assertPositions(150, 150, 150);
+        assertPositions(150, 150, -1);
 
         runConsumer(north, ORIGIN, 200);
         assertPositions(200, 200, 200);
@@ -213,8 +214,12 @@ class GroupDeletionTest extends CommitScenario {
 
     @Test
     void expiryOfOneIdlePartitionOfAnAssignGroupLowersNothing() {
+        north.workers.forEach(worker -> worker.mirror.setOffsetRetention(Duration.ofMinutes(3)));
         commitTwoPartitions("east");
-
+        for (int minute = 1; minute <= 3; minute++) {
+            mesh.advanceSeconds(60);
+            north.commitPosition(GROUP, "east", 500 + minute);
+        }
         north.coordinator.commitOffset(GROUP, getSecondPartition(north, "east"), null);
         north.commitPosition(GROUP, "east", 600);
         mesh.advanceSeconds(10);
@@ -223,7 +228,6 @@ class GroupDeletionTest extends CommitScenario {
     }
 
     @Test
-    @LegacyBehavior(LegacyBehavior.Deletion.LAST_ACTIVE_SITE)
     void idlePartitionOfAnAssignGroupOutlivesItsExpiryAtTheFormerSite() {
         east.commitPosition(GROUP, "east", 7);
         mesh.advanceSeconds(12);
@@ -231,7 +235,10 @@ class GroupDeletionTest extends CommitScenario {
 
         deleteGroup(north);
         mesh.advanceSeconds(10);
+        assertPositions(-1, 100, 100);
 
+        east.commitPosition(GROUP, "east", 8);
+        mesh.advanceSeconds(10);
         assertPositions(100, 100, 100);
     }
 
@@ -297,12 +304,12 @@ class GroupDeletionTest extends CommitScenario {
         OriginTopic recreated = new OriginTopic(ORIGIN, "orders", new Uuid(2, 2), 1, Map.of());
         north.catalog.set(new TopicCatalog(
                 true, Map.of("orders", recreated), north.catalog.get().remoteTopics(), Map.of()));
+        north.firstEpochEndOffset = 0;
         mesh.advanceSeconds(3);
-
         mesh.restoreAll();
         mesh.advanceSeconds(10);
 
-        assertPositions(-1, position, position);
+        assertPositions(0, position, position);
     }
 
     @Test
@@ -361,7 +368,6 @@ class GroupDeletionTest extends CommitScenario {
     }
 
     @Test
-    @LegacyBehavior(LegacyBehavior.Deletion.LAST_ACTIVE_SITE)
     void remainingTranslationsGetSeedsThatUndoNoDeletion() {
         deleteGroup(north);
         mesh.sites.forEach(site -> site.setPartitionCount(2));

@@ -1,6 +1,5 @@
 package io.sitemirror.worker.position;
 
-import static io.sitemirror.testing.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.worker.kafka.group.GroupRecord;
@@ -10,7 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A site loses the tail of its state topic, but none of its commits, and gets its checkpoint back from the other sites. */
-@BothEngines
+@MachineEngineOnly
 class LostStateTailTest extends CommitScenario {
     /** The origin keeps its stored position. East never received the version that has the time of its last commit. */
     @Test
@@ -57,10 +56,7 @@ class LostStateTailTest extends CommitScenario {
         commitAndWait(east, 800);
         mesh.advanceSeconds(10);
 
-        expectFailure(
-                "lost-site-state",
-                "but was: 620L",
-                () -> assertThat(harbor.fetchPosition(GROUP, ORIGIN)).isEqualTo(800));
+        assertPositions(800, 800, 800);
     }
 
     /** The twin of the history above: East's real rewind follows North's, so its version equals that of an override. */

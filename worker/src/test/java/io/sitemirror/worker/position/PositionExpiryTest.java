@@ -8,7 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Offsets that a group coordinator expires, at the source or at a target. */
-@BothEngines
+@MachineEngineOnly
 class PositionExpiryTest extends PositionScenario {
     @Test
     void rewritesAnExpiredTranslationWhileTheSourceIsDark() {
@@ -66,12 +66,14 @@ class PositionExpiryTest extends PositionScenario {
     }
 
     @Test
-    @LegacyBehavior(LegacyBehavior.Deletion.LAST_ACTIVE_SITE)
     void idlePositionOfAMovedGroupOutlivesItsExpiryAtTheFirstSite() {
         east.joinGroup(GROUP, List.of(ORIGIN));
         removeAndWait(north);
         removeAndWait(harbor);
+        assertPositions(-1, 100, -1);
 
+        east.commitPosition(GROUP, "east", 7);
+        mesh.advanceSeconds(5);
         assertPositions(100, 100, 100);
     }
 

@@ -217,7 +217,12 @@ class RaisedStartTest {
         }
 
         assertThat(fetchIndex("east")).isZero();
-        assertThat(fetchIndex("north")).isEqualTo(39);
+        int nextIndex = harbor.findLog(partition).log.getRecordHistory().stream()
+                .filter(record -> record.offset() >= 10)
+                .mapToInt(NumberedLog::decodeIndex)
+                .findFirst()
+                .orElseThrow();
+        assertThat(fetchIndex("north")).isEqualTo(nextIndex).isGreaterThan(30);
     }
 
     @Test

@@ -181,8 +181,8 @@ final class SimulatedSite extends AbstractSite {
     /** The origin offset at which leader epoch 0 ends in this site's logs. */
     long firstEpochEndOffset = Long.MAX_VALUE;
 
-    /** Whether commits get a history ID, which the legacy engine does not ask for. */
-    boolean identifiesHistories;
+    /** Whether commits get a history ID. Those of 023d4171 have none. */
+    boolean identifiesHistories = true;
 
     /** The origin offset from which this site's logs hold the records that a restored origin has written. */
     long replacementStartOffset = Long.MAX_VALUE;

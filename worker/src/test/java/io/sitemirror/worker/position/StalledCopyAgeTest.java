@@ -168,7 +168,12 @@ class StalledCopyAgeTest {
         NumberedLog copy = east.findLog(PARTITION);
         int index =
                 copy.toIndex(east.coordinator.fetchOffset(GROUP, copy.partition).offset());
-        long minAgeMs = index == copy.getEndIndex() ? 0 : 10_000;
+        // The history IDs show that the origin has lost leader epoch 1, so the translation is the start of that epoch.
+        boolean atDivergence = index > 0
+                && index < copy.getEndIndex()
+                && north.findLog(PARTITION).getEntry(index - 1).leaderEpoch() == 0
+                && north.findLog(PARTITION).getEntry(index).leaderEpoch() == 1;
+        long minAgeMs = index == copy.getEndIndex() || atDivergence ? 0 : 10_000;
         assertThat(east.getReportedStatus())
                 .as("age from north")
                 .anyMatch(status -> status.source().equals("north") && status.ageMs() >= minAgeMs);

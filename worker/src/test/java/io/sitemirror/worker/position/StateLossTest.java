@@ -20,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A site that has lost commits or stored state, to a restore or to the deletion of the state topic, moves no position. */
+@MachineEngineOnly
 class StateLossTest extends CommitScenario {
     private record Backup(SimulatedSite site, long offsetsEndOffset, long stateEndOffset) {}
 
@@ -406,10 +407,22 @@ class StateLossTest extends CommitScenario {
         assertPositions(900, 900, 900);
     }
 
+    /** The restored log may have other records at the lost offsets. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restoredOriginRegainsNoCommitWithoutAHistoryId(boolean backupHasTranslation) {
+        mesh.sites.forEach(site -> site.identifiesHistories = false);
+        commitAndBackUp(backupHasTranslation ? east : north, 200);
+        Backup backup = createBackup(north);
+        commitAndWait(north, 900);
+
+        restoreBackup(backup);
+
+        assertPositions(200, 900, 900);
+    }
     /** The epoch of that commit may be one that the restored log has reused. */
     @Test
     void restoredOriginKeepsACommitThatFollowsTheRestore() {
-        north.identifiesHistories = true;
         Backup backup = commitAndBackUp(north, 200);
         commitAndWait(north, 900);
         north.replacementStartOffset = 200;
@@ -421,7 +434,6 @@ class StateLossTest extends CommitScenario {
 
     @Test
     void restoredOriginKeepsACommitThatFollowsTheRestoreAfterASecondRestart() {
-        north.identifiesHistories = true;
         Backup backup = commitAndBackUp(north, 200);
         commitAndWait(north, 900);
         north.replacementStartOffset = 200;
@@ -530,7 +542,6 @@ class StateLossTest extends CommitScenario {
     /** The backup ends at offset 700, and the restored log has other records from there on. */
     @Test
     void restoredOriginRegainsItsCommitOfALaterLeaderEpochUpToTheBackupsEnd() {
-        north.identifiesHistories = true;
         Backup backup = commitAndBackUp(north, 200);
         north.originLeaderEpoch = 1;
         commitAndWait(north, 900);
@@ -701,10 +712,7 @@ class StateLossTest extends CommitScenario {
         commitAndWait(east, 800);
         mesh.advanceSeconds(5);
 
-        assertPositions(
-                EngineChoice.select(Deletion.GUESSED_LINEAGE, 800, 620),
-                800,
-                EngineChoice.select(Deletion.GUESSED_LINEAGE, 800, 620));
+        assertPositions(800, 800, 800);
     }
 
     @ParameterizedTest
@@ -730,7 +738,6 @@ class StateLossTest extends CommitScenario {
     }
 
     private void restoreOriginFromEarlierLeaderEpoch() {
-        north.identifiesHistories = true;
         Backup backup = commitAndBackUp(north, 200);
         north.originLeaderEpoch = 1;
         commitAndWait(north, 900);

@@ -156,7 +156,7 @@ class UnclampedPositionTest extends PositionScenario {
         long stateEndOffset = stateLog.getEndOffset();
         long commitsEndOffset =
                 north.coordinator.getLog(GroupRecord.TOPIC, GROUP).getEndOffset();
-        north.identifiesHistories = true;
+
         harbor.setEndOffset(ORIGIN, 200);
         commitAndWait(north, 500);
         assertThat(readClampedPosition()).isNotNull();
@@ -187,9 +187,10 @@ class UnclampedPositionTest extends PositionScenario {
 
     /** Harbor finds a lost tail from offset 100 on after North's commit, which was made after a restore if North was silent. */
     @ParameterizedTest
-    @CsvSource({"true, 2, 0, 100", "true, 2, 1, 120", "true, 60, 0, 100", "false, 2, 0, 120"})
+    @CsvSource({"true, 2, 0, false, 100", "true, 2, 1, true, 120", "true, 60, 0, false, 100", "false, 2, 0, true, 120"})
     void commitThatOvertakesTheDivergenceOfARestoredOriginIsTakenBack(
-            boolean silent, int delaySeconds, int replacementEpoch, long expectedPosition) {
+            boolean silent, int delaySeconds, int replacementEpoch, boolean identified, long expectedPosition) {
+        mesh.sites.forEach(site -> site.identifiesHistories = identified);
         if (silent) {
             north.stopSite();
             mesh.advanceSeconds(20);

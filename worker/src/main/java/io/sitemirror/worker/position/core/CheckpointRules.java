@@ -2,6 +2,7 @@ package io.sitemirror.worker.position.core;
 
 import io.sitemirror.worker.position.core.Position.Flag;
 import io.sitemirror.worker.position.core.Position.State;
+import java.util.List;
 
 /** Turns converted commits into this site's checkpoints. */
 final class CheckpointRules {
@@ -33,7 +34,7 @@ final class CheckpointRules {
             position.lastCommitOffset = converted.offset();
             position.setFlag(Flag.CONVERTED, true);
         }
-        position.clearFlags(Flag.TOPIC_REPLACED, Flag.RAISED);
+        position.clearFlags(Flag.TOPIC_REPLACED, Flag.RAISED, Flag.REGAINED);
         long originOffset = progress.position().offset();
         position.clampedEndOffset = originOffset >= position.clampedEndOffset ? 0 : position.clampedEndOffset;
         if (position.unclamped != null && originOffset >= position.unclamped.offset()) {
@@ -76,6 +77,32 @@ final class CheckpointRules {
         position.checkpoints = Checkpoint.merge(position.checkpoints, next);
         if (!checkpoint.version().seed()) {
             position.clearFlags(Flag.SEEDED, Flag.SEED_SPECULATIVE);
+        }
+    }
+
+    /** Marks this site's checkpoints as deleted, so that the progress of a trial run moves no site that has yet to get it. */
+    static void markDeleted(GroupUpdate update, Position position) {
+        long counter = update.group.facts.deletions().getCounter(update.site);
+        PendingCommit pending = position.pendingCommit;
+        position.pendingCommit =
+                pending == null ? null : pending.withVersion(pending.version().withDeletion(counter));
+        for (Checkpoint own : position.listCheckpoints(update.site)) {
+            putCheckpoint(update, position, own.withVersion(own.version().withDeletion(counter)));
+        }
+    }
+
+    /** Makes a deleted checkpoint this site's own if the offset is its translation, and the group has used that. */
+    static void adoptDeletedCheckpoint(GroupUpdate update, Position position) {
+        if (position.hasTranslation()
+                && position.hasFlag(Flag.REACHED)
+                && position.checkpoints.stream()
+                        .anyMatch(checkpoint -> checkpoint.version().isDeleted())) {
+            List<Version> winners = update.select(position).winners();
+            if (winners.stream().anyMatch(Version::isDeleted)
+                    && !position.lineage.lacksRewind(Selection.joinLineages(winners))) {
+                CommitRules.exportOffset(
+                        update, position, Version.of(update.site, position.lineage), position.recordTimestampMs);
+            }
         }
     }
 

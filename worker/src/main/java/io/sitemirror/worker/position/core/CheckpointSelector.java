@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class CheckpointSelector {
     private static final Comparator<Translation> OFFSET_ORDER = Comparator.<Translation>comparingLong(
                     translation -> translation.local().offset())
+            .thenComparing(translation -> translation.local().kind() != LocalPosition.Kind.DIVERGED
+                    || translation.checkpoint() == null
+                    || !translation.checkpoint().version().isDeleted())
             .thenComparingLong(translation -> translation.checkpoint() == null
                     ? 0
                     : translation.checkpoint().progress().position().offset());
@@ -78,16 +81,19 @@ final class CheckpointSelector {
         return ownCommit != null && ownCommit.equals(checkpoint);
     }
 
-    /** A restored origin has other records at the offsets of its returned checkpoint, which only a history ID reveals. */
-    boolean mayBeInLostHistory(@Nullable Checkpoint checkpoint) {
+    /**
+     * Returns whether {@code checkpoint} must raise no offset. A deleted commit may be that of a trial run. A restored origin
+     * can have other records at the offsets of a checkpoint that it has regained, which only a history ID reveals.
+     */
+    boolean isUnproven(@Nullable Checkpoint checkpoint) {
         return checkpoint != null
-                && isOrigin()
-                && checkpoint.getSite().equals(site)
-                && checkpoint.progress().historyId() == Progress.UNKNOWN_HISTORY
-                && checkpoint.progress().position().topicId().equals(position.topicId)
-                && position.hasOwnCommit();
+                && (checkpoint.version().isDeleted()
+                        || (position.hasFlag(Flag.REGAINED)
+                                && checkpoint.getSite().equals(site)
+                                && !isOwnCommit(checkpoint)
+                                && checkpoint.progress().historyId() == Progress.UNKNOWN_HISTORY
+                                && isOrigin()));
     }
-
     /** Returns the site of a checkpoint that may be the current one. */
     String getSource() {
         return candidates.isEmpty() ? "" : candidates.get(candidates.size() - 1).getSite();
@@ -118,7 +124,7 @@ final class CheckpointSelector {
                             lineage,
                             null,
                             true)
-                    : translateLatest(checkpoint, lineage);
+                    : limitUnproven(translateLatest(checkpoint, lineage));
             pending |= translation == null;
             if (translation != null) {
                 translationsByRewinds.merge(
@@ -164,9 +170,11 @@ final class CheckpointSelector {
                 .reduce(joined, Lineage::join);
     }
 
-    /** Of equal checkpoints, the local commit remains. */
+    /** Of equal checkpoints, the local commit remains if it is exact. */
     private void removePassedCandidates() {
-        candidates.sort(Comparator.comparing(checkpoint -> !isOwnCommit(checkpoint)));
+        candidates.sort(Comparator.comparing((Checkpoint checkpoint) ->
+                        !(isOwnCommit(checkpoint) && checkpoint.progress().exact()))
+                .thenComparing(checkpoint -> !checkpoint.progress().exact()));
         for (int index = candidates.size() - 1; index >= 0 && selection.takesFurthest(); index--) {
             Checkpoint candidate = candidates.get(index);
             // Until the origin has located a commit among adopted records, only its local offset shows how far it is.
@@ -179,9 +187,55 @@ final class CheckpointSelector {
 
     private boolean hasPassed(Checkpoint checkpoint, Checkpoint other) {
         return checkpoint.getLineage().rewinds().equals(other.getLineage().rewinds())
+                && !isUnproven(checkpoint)
                 && checkpoint.progress().listGaps().isEmpty()
                 && log.hasReached(checkpoint.progress(), other.progress())
                 && !other.progress().followsLostTail();
+    }
+
+    /**
+     * Keeps an unproven checkpoint from raising the offset. Once the group has continued after a deletion, or without an
+     * offset, the limit is the furthest other checkpoint. The site that continued has adopted the progress that it started from.
+     */
+    private @Nullable Translation limitUnproven(@Nullable Translation translation) {
+        Checkpoint checkpoint = translation == null ? null : translation.checkpoint();
+        if (translation == null || checkpoint == null || !isUnproven(checkpoint)) {
+            return translation;
+        }
+        Version version = checkpoint.version();
+        boolean keepsOffset = position.hasOffset()
+                && (!version.isDeleted()
+                        || group.facts.acknowledgedDeletions().getCounter(version.site()) < version.deletion());
+        List<Checkpoint> proven = Selection.filter(candidates, other -> !isUnproven(other));
+        List<@Nullable Translation> limits = new ArrayList<>();
+        limits.add(translateSeed());
+        for (Checkpoint other : proven.isEmpty() ? position.checkpoints : proven) {
+            if (!keepsOffset && !isUnproven(other)) {
+                limits.add(translateCheckpoint(other, translation.lineage()));
+            }
+        }
+        long maxOffset = keepsOffset ? position.offset : 0;
+        for (Translation limit : limits) {
+            if (limit == null) {
+                return null;
+            }
+            maxOffset = Math.max(maxOffset, limit.local().offset());
+        }
+        LocalPosition local = translation.local();
+        boolean lowers = keepsOffset
+                && local.kind() == LocalPosition.Kind.EXACT
+                && local.offset() < position.offset
+                && !position.lineage.lacksRewind(translation.lineage());
+        if (local.offset() <= maxOffset && !lowers) {
+            return translation;
+        }
+        String metadata = maxOffset == position.getCommittedOffset() ? position.findMetadata() : "";
+        return new Translation(
+                new LocalPosition(maxOffset, LocalPosition.Kind.DIVERGED),
+                new Checkpoint(version, checkpoint.progress(), metadata, 0),
+                translation.lineage(),
+                null,
+                position.getReachedOffset() != Position.NO_OFFSET);
     }
 
     private @Nullable Translation translateSeed() {
@@ -236,7 +290,10 @@ final class CheckpointSelector {
     }
 
     private @Nullable LocalPosition findLocalPosition(Checkpoint checkpoint, Progress progress) {
-        long groupOffset = getGroupOffset(checkpoint);
+        Long groupOffset = findGroupOffset(checkpoint);
+        if (groupOffset == null) {
+            return null;
+        }
         LocalPosition local = log.toLocal(progress, groupOffset, 0);
         if (local == null || local.kind() != LocalPosition.Kind.BEFORE_GAP || progress.gaps() == null || isOrigin()) {
             return local;
@@ -255,15 +312,35 @@ final class CheckpointSelector {
         return readEndOffset == local.offset() ? local : log.toLocal(progress, groupOffset, readEndOffset);
     }
 
-    /** A first commit does not show the reset policy, so only {@code groups.latest} lets it pass records that the origin lost. */
-    private long getGroupOffset(Checkpoint checkpoint) {
-        if (checkpoint.version().seed()) {
-            return Position.NO_OFFSET;
-        }
+    /**
+     * Returns the offset up to which the group has read the lost tails of this copy, or null while a lookup is pending. A first
+     * commit does not show the reset policy, so only {@code groups.latest} lets it pass them.
+     */
+    private @Nullable Long findGroupOffset(Checkpoint checkpoint) {
         long reachedOffset = position.getReachedOffset();
-        return reachedOffset == Position.NO_OFFSET && !group.settings.startsAtLatest()
-                ? LogView.NOTHING_REACHED
-                : reachedOffset;
+        if (checkpoint.version().seed() || reachedOffset == Position.NO_OFFSET) {
+            return checkpoint.version().seed() || group.settings.startsAtLatest()
+                    ? Position.NO_OFFSET
+                    : LogView.NOTHING_REACHED;
+        }
+        if (position.hasOwnCommit() || checkpoint.progress().gaps() != null || !log.hasLostTail()) {
+            return reachedOffset;
+        }
+        Progress reached = log.convertCommit(
+                reachedOffset, OriginPosition.UNKNOWN_EPOCH, 0, OriginPosition.UNKNOWN_EPOCH, List.of());
+        if (reached == null) {
+            return null;
+        }
+        OriginPosition divergence = reached.markLostTail(Objects.requireNonNullElse(log.findGaps(), List.of()))
+                .findDivergence();
+        if (divergence == null || log.sharesHistoryIds(reached, checkpoint.progress())) {
+            return reachedOffset;
+        }
+        // A commit of a restored origin can have moved the offset into the tail before this copy found the divergence.
+        LocalPosition tailStart = log.toLocal(divergence);
+        return tailStart == null
+                ? null
+                : Long.valueOf(Math.min(reachedOffset, Math.max(tailStart.offset(), position.lastCommitOffset)));
     }
 
     /** A copy's loss is in all of its later commits, even if the group has read those records at another site. */
@@ -285,6 +362,7 @@ final class CheckpointSelector {
         return position.checkpoints.stream()
                 .filter(other -> !other.getSite().equals(checkpoint.getSite())
                         && !other.version().seed()
+                        && !other.version().isDeleted()
                         && other.getLineage()
                                 .rewinds()
                                 .equals(checkpoint.getLineage().rewinds()))

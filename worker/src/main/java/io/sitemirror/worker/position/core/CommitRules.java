@@ -3,7 +3,9 @@ package io.sitemirror.worker.position.core;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.position.core.Position.Flag;
 import io.sitemirror.worker.position.core.Position.State;
+import io.sitemirror.worker.position.model.VersionVector;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -117,14 +119,25 @@ final class CommitRules {
         return Version.of(update.site, known.addRewind(update.site, known, timestampMs));
     }
 
+    /** As {@link #createSupersedingVersion} for an unchanged offset. A replay cannot derive it, so it names what it continues. */
+    private static Version createOverridingVersion(GroupUpdate update, Position position, long timestampMs) {
+        return createSupersedingVersion(update, position, timestampMs)
+                .withOverrideBase(Objects.requireNonNullElse(
+                        findOverrideBase(update, position, position.lineage), position.lineage.rewinds()));
+    }
+
+    private static @Nullable VersionVector findOverrideBase(GroupUpdate update, Position position, Lineage lineage) {
+        return position.listVersions().stream()
+                .filter(own -> own.site().equals(update.site)
+                        && own.lineage().rewinds().equals(lineage.rewinds()))
+                .findFirst()
+                .map(Version::overrideBase)
+                .orElse(null);
+    }
     /** Makes the committed offset, which may be a translation, this site's commit with {@code version}. */
     static void exportOffset(GroupUpdate update, Position position, Version version, long timeMs) {
         PendingCommit pending = position.pendingCommit;
-        String metadata = position.checkpoints.stream()
-                .map(Checkpoint::metadata)
-                .filter(text -> text.hashCode() == position.metadataHash)
-                .findFirst()
-                .orElse("");
+
         setPendingCommit(
                 update,
                 position,
@@ -135,7 +148,7 @@ final class CommitRules {
                                 PendingCommit.Kind.REWIND,
                                 position.offset,
                                 OriginPosition.UNKNOWN_EPOCH,
-                                metadata,
+                                position.findMetadata(),
                                 timeMs,
                                 false));
         position.state = State.COMMITTED;
@@ -152,12 +165,11 @@ final class CommitRules {
             RemovalRules.resetRemovedPositions(update, position.partition);
         }
 
+        RemovalRules.acknowledgeDeletions(update, position.partition);
         local.hasRemovals = false;
         local.membersUnconfirmedUntilMs = 0;
         local.movedAway = false;
-        group.facts = group.facts
-                .addActivity(commit.timeMs(), update.settings.getRefreshIntervalMs())
-                .acknowledgeDeletions();
+        group.facts = group.facts.addActivity(commit.timeMs(), update.settings.getRefreshIntervalMs());
         if (commit.leaderEpoch() >= 0) {
             group.facts = group.facts.addTrait(GroupFacts.Trait.COMMITS_EPOCHS);
         }
@@ -176,7 +188,7 @@ final class CommitRules {
     }
 
     private static PendingCommit.Kind classifyStart(Position position, boolean suspended) {
-        if (position.state == State.RESET_POLICY && Lineage.ROOT.lacksRewind(position.lineage)) {
+        if (position.state == State.RESET_POLICY && !suspended && Lineage.ROOT.lacksRewind(position.lineage)) {
             return PendingCommit.Kind.ADVANCE;
         }
         return suspended ? PendingCommit.Kind.RESTART : PendingCommit.Kind.START;
@@ -267,7 +279,9 @@ final class CommitRules {
                 return timedOut;
             }
         }
-        return Version.of(site, lineage).withConflict(conflictSites);
+        return Version.of(site, lineage)
+                .withConflict(conflictSites)
+                .withOverrideBase(findOverrideBase(update, position, lineage));
     }
 
     /** Returns the version of an advance that proves a conflict or overrides a rewind, otherwise null. */
@@ -302,7 +316,7 @@ final class CommitRules {
             overrideIdlePosition(update, idle, timeMs);
             undoRewind(update, idle, rewind, timeMs);
         });
-        return createSupersedingVersion(update, position, commit.timestampMs());
+        return createOverridingVersion(update, position, commit.timestampMs());
     }
 
     private static @Nullable Version findMissedRewind(Position position, Selection selection) {
@@ -343,7 +357,7 @@ final class CommitRules {
         if (position.overlap == null) {
             position.overlap = Overlap.start(timeMs);
         } else if (timeMs - position.overlap.remoteChangeMs() >= update.settings.maxOverlapMs() / 2) {
-            exportOffset(update, position, createSupersedingVersion(update, position, timeMs), timeMs);
+            exportOffset(update, position, createOverridingVersion(update, position, timeMs), timeMs);
         }
     }
 
@@ -358,7 +372,8 @@ final class CommitRules {
     }
 
     static Version declareConflict(GroupUpdate update, Position position, List<String> otherSites, long timestampMs) {
-        return createSupersedingVersion(update, position, timestampMs)
+        position.clearFlags(Flag.DELETED_ELSEWHERE);
+        return createOverridingVersion(update, position, timestampMs)
                 .withConflict(Stream.concat(otherSites.stream(), Stream.of(update.site))
                         .toList());
     }

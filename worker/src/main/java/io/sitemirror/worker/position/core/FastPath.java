@@ -247,6 +247,7 @@ public final class FastPath {
             Lineage lineage = version.lineage();
             boolean plain = !version.fallback()
                     && !version.seed()
+                    && !version.isDeleted()
                     && version.conflictSites().isEmpty();
             boolean superseded = position.lineage.supersedes(lineage) && position.lineage.includes(lineage);
             boolean passed = other.equals(checkpoint)

@@ -146,7 +146,8 @@ public class Group {
      */
     public final List<Checkpoint> listExports(int index, boolean firstImportExpected) {
         boolean provisional = table.hasFlag(index, Flag.PROVISIONAL);
-        if (!settings.included() || !isStored(index) || (provisional && firstImportExpected)) {
+        boolean mayBeDeleted = table.hasFlag(index, Flag.REMOVAL_UNCHECKED) && table.hasFlag(index, Flag.USED);
+        if (!settings.included() || !isStored(index) || mayBeDeleted || (provisional && firstImportExpected)) {
             return List.of();
         }
         List<Checkpoint> exports = new ArrayList<>(1);

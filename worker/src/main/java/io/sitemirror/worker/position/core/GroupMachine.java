@@ -120,6 +120,7 @@ public final class GroupMachine {
         } else if (event instanceof GroupEvent.TimerExpired expired) {
             RemovalRules.applyTimer(update, expired);
         } else if (event instanceof GroupEvent.MoveCommand command) {
+            RemovalRules.acknowledgeDeletions(update, null);
             CommandRules.applyMove(update, command);
         } else if (event instanceof GroupEvent.DeleteCommand command) {
             CommandRules.applyDeletion(update, command.timeMs());

@@ -122,7 +122,9 @@ final class GroupUpdate {
         if (!facts.equals(formerFacts)) {
             groupChanges |= GroupListener.STORE | GroupListener.EXPORT;
             boolean resumed = facts.activeUntilMs() - formerFacts.activeUntilMs() > settings.offsetRetentionMs();
-            if (resumed || facts.hasPendingDeletion() != formerFacts.hasPendingDeletion()) {
+            if (resumed
+                    || facts.hasPendingDeletion() != formerFacts.hasPendingDeletion()
+                    || !facts.acknowledgedDeletions().equals(formerFacts.acknowledgedDeletions())) {
                 notifyPositions(GroupListener.PLAN);
             }
             groupChanges |= GroupListener.SEED;
@@ -162,7 +164,8 @@ final class GroupUpdate {
                 || former.hasFlag(Flag.PROVISIONAL) != position.hasFlag(Flag.PROVISIONAL)) {
             changes |= GroupListener.EXPORT | GroupListener.PLAN;
         }
-        if (!former.listCheckpoints(site).equals(position.listCheckpoints(site))) {
+        if (!former.listCheckpoints(site).equals(position.listCheckpoints(site))
+                || (former.hasFlag(Flag.REMOVAL_UNCHECKED) && !position.hasFlag(Flag.REMOVAL_UNCHECKED))) {
             changes |= GroupListener.EXPORT;
         }
         if ((position.pendingCommit != null && !position.pendingCommit.equals(former.pendingCommit))

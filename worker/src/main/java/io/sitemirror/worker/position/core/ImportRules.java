@@ -2,6 +2,7 @@ package io.sitemirror.worker.position.core;
 
 import io.sitemirror.worker.position.core.Position.Flag;
 import io.sitemirror.worker.position.core.Position.State;
+import io.sitemirror.worker.position.model.VersionVector;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -47,12 +48,14 @@ final class ImportRules {
             group.facts = group.facts.addActivity(event.timeMs(), update.settings.getRefreshIntervalMs());
         }
         Position position = update.read(event.partition());
+        boolean ranHere = !update.local.movedAway;
         List<Checkpoint> former = position.checkpoints;
         Checkpoint previous = position.findCheckpoint(received.getSite(), received.getLineage());
         Checkpoint converted = position.findConvertedCheckpoint(update.site);
         boolean newRewind = position.joinLineages().lacksRewind(received.getLineage());
         position.checkpoints = Checkpoint.merge(former, received);
         if (received.getSite().equals(update.site)) {
+            position.setFlag(Flag.REGAINED, position.hasFlag(Flag.REGAINED) || !position.checkpoints.equals(former));
             regainCheckpoint(update, position, converted, received);
         }
         int changes = position.listCheckpoints(received.getSite()).equals(List.of(received)) ? 0 : GroupListener.RETURN;
@@ -67,6 +70,9 @@ final class ImportRules {
                         position,
                         CommitRules.declareConflict(update, position, List.of(received.getSite()), event.timeMs()),
                         event.timeMs());
+            }
+            if (received.version().isDeleted() && (position.hasFlag(Flag.USED) || ranHere)) {
+                CheckpointRules.adoptDeletedCheckpoint(update, position);
             }
             // One check per advance could postpone the first translation forever.
             changes |= !position.hasOffset() && isNewHistory(previous, received) ? GroupListener.CHECK_TOPIC : 0;
@@ -103,7 +109,8 @@ final class ImportRules {
         if (!received.version().seed()) {
             position.clearFlags(Flag.SEEDED, Flag.SEED_SPECULATIVE);
         }
-        if (received.version().fallback()) {
+        boolean repeated = previous != null && previous.progress().equals(received.progress());
+        if (received.version().fallback() || (received.version().isDeleted() && repeated)) {
             return;
         }
         boolean remote = !received.getSite().equals(update.site);
@@ -134,7 +141,9 @@ final class ImportRules {
             GroupUpdate update, Position position, @Nullable Checkpoint converted, Checkpoint returned) {
         boolean provisional = position.hasFlag(Flag.PROVISIONAL);
         // The log is intact, so its last offset continues the returned one. Otherwise only the starts can be unstored.
+        VersionVector overrideBase = returned.version().overrideBase();
         boolean continues = provisional
+                || (overrideBase != null && position.lineage.rewinds().includes(overrideBase))
                 || (converted != null
                         && converted.progress().equals(returned.progress())
                         && !position.lineage.isUnrelated(returned.getLineage()))
@@ -146,7 +155,9 @@ final class ImportRules {
         Lineage lineage = position.lineage.join(returned.getLineage());
         List<String> conflictSites =
                 returned.getLineage().includes(lineage) ? returned.version().conflictSites() : List.of();
-        Version version = Version.of(update.site, lineage).withConflict(conflictSites);
+        Version version = Version.of(update.site, lineage)
+                .withConflict(conflictSites)
+                .withOverrideBase(returned.getLineage().includes(lineage) ? overrideBase : null);
         if (!lineage.equals(position.lineage) && position.pendingCommit != null) {
             position.pendingCommit = position.pendingCommit.toAdvance(version);
             position.earlierCommit = null;

@@ -49,6 +49,15 @@ public interface LogView {
     /** Returns whether {@code progress} is known to have reached {@code other} in one history of the origin. */
     boolean hasReached(Progress progress, Progress other);
 
+    /** Returns whether the history IDs of both are in one tree, so that they tell a lost tail from its replacement. */
+    default boolean sharesHistoryIds(Progress progress, Progress other) {
+        return progress.historyId() != Progress.UNKNOWN_HISTORY && progress.historyId() == other.historyId();
+    }
+
+    /** Returns whether the partition is a copy that is known to have records which its origin has lost. */
+    default boolean hasLostTail() {
+        return false;
+    }
     /** Returns the position of {@code progress}, or the point of divergence if the origin is known to have lost that position. */
     default OriginPosition findRetainedEnd(Progress progress) {
         return progress.position();

@@ -132,10 +132,11 @@ public final class OffsetPlanner {
         LocalPosition.Kind kind = translation.local().kind();
         OffsetPlan confirmation =
                 new OffsetPlan.Prepare(new GroupEvent.TranslationConfirmed(position.partition, translation), source);
-        if (advance > 0 && !newRewind && selector.mayBeInLostHistory(translation.checkpoint())) {
-            return new OffsetPlan.Keep(TranslationState.DIVERGED, source, null);
-        }
+
         if (position.hasOwnCommit()) {
+            if (advance == 0 && kind == LocalPosition.Kind.DIVERGED && selector.isUnproven(translation.checkpoint())) {
+                return newRewind ? confirmation : new OffsetPlan.Keep(TranslationState.DIVERGED, source, null);
+            }
             if (selector.isOwnCommit(translation.checkpoint())) {
                 return newRewind ? confirmation : new OffsetPlan.Keep(TranslationState.LOCAL, source, null);
             }

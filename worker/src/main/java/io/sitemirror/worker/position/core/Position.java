@@ -71,7 +71,9 @@ public final class Position {
         /** The last translation was raised to the log start, and no commit has been converted since. */
         RAISED,
         /** Another site has deleted the group since this site's run began, so its next rewind may be a restart. */
-        DELETED_ELSEWHERE
+        DELETED_ELSEWHERE,
+        /** Another site has returned a checkpoint that this site had lost, and no commit has been converted since. */
+        REGAINED
     }
 
     /** The local log start has passed the commit. A commit after {@code unreadAfterMs} has not read the deleted records. */
@@ -239,6 +241,14 @@ public final class Position {
         return versions;
     }
 
+    /** Returns the metadata of the committed offset if a checkpoint has it, otherwise an empty string. */
+    String findMetadata() {
+        return checkpoints.stream()
+                .map(Checkpoint::metadata)
+                .filter(text -> text.hashCode() == metadataHash)
+                .findFirst()
+                .orElse("");
+    }
     /** Returns the join of the offset's lineage and those of all checkpoints. */
     public Lineage joinLineages() {
         return checkpoints.stream().map(Checkpoint::getLineage).reduce(lineage, Lineage::join);

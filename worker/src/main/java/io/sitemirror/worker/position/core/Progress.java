@@ -80,8 +80,7 @@ public record Progress(
     /** Returns the offset of the first unread record in the position's topic, without the losses that {@code ignored} selects. */
     long findFirstUnreadOffset(Predicate<OriginGap> ignored) {
         // Only the replacement of a lost tail can still arrive.
-        long offset = Objects.requireNonNullElse(OriginGap.findDivergence(position, gaps), position)
-                .offset();
+        long offset = Objects.requireNonNullElse(findDivergence(), position).offset();
         for (OriginGap gap : listGaps()) {
             if (gap.isRetentionLoss()
                     && gap.start().offset() < offset
@@ -122,8 +121,14 @@ public record Progress(
         return withGaps(toCommit().markLostTail(copyGaps).gaps());
     }
 
+    /** Returns the point of divergence if the position is in a lost tail, otherwise null. */
+    @Nullable
+    OriginPosition findDivergence() {
+        return OriginGap.findDivergence(position, gaps);
+    }
+
     boolean isInLostTail() {
-        return OriginGap.findDivergence(position, gaps) != null;
+        return findDivergence() != null;
     }
 
     /** Such a position can have a lower offset in the same leader epoch than one in that tail. */

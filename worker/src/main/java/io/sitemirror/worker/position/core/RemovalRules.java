@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Interprets tombstones. A deletion is local: no site restores or seeds the group until a commit or a move acknowledges it,
@@ -39,7 +40,10 @@ final class RemovalRules {
         }
         position.recordTimestampMs = timestampMs;
         // Where the group last ran, it has used the translations of its idle partitions too.
-        boolean used = position.hasFlag(Flag.USED) || (!update.local.movedAway && !position.checkpoints.isEmpty());
+        boolean used = position.hasFlag(Flag.USED)
+                || position.listCheckpoints(update.site).stream()
+                        .anyMatch(own -> !own.version().isDeleted())
+                || (!update.local.movedAway && !position.checkpoints.isEmpty());
         position.setFlag(Flag.USED, used && position.state == State.DELETED);
         position.clearFlags(
                 Flag.CONVERTED,
@@ -89,6 +93,7 @@ final class RemovalRules {
             } else if (position.hasFlag(Flag.USED)) {
                 update.group.facts = update.group.facts.addDeletion(update.site, position.recordTimestampMs);
                 update.requireFactsStore();
+                CheckpointRules.markDeleted(update, position);
                 MemberRules.forgetRun(update);
             }
         }
@@ -105,12 +110,22 @@ final class RemovalRules {
         update.changePositions(committed, position -> {
             if (position.hasFlag(Flag.REMOVAL_UNCHECKED) && !position.hasOffset()) {
                 position.setFlag(Flag.RESET_DUE, true);
-            } else if (position.state == State.DELETED || position.state == State.EXPIRED) {
+            } else if (position.state == State.DELETED
+                    || position.state == State.EXPIRED
+                    || position.state == State.RESET_POLICY) {
                 resetPosition(update, position);
             }
         });
     }
 
+    /** The group continues at this site, from the offsets that it has here. The caller is changing {@code skipped}. */
+    static void acknowledgeDeletions(GroupUpdate update, @Nullable TopicPartition skipped) {
+        if (update.group.facts.hasPendingDeletion()) {
+            update.group.facts = update.group.facts.acknowledgeDeletions();
+            update.requireFactsStore();
+            update.changePositions(skipped, position -> CheckpointRules.adoptDeletedCheckpoint(update, position));
+        }
+    }
     /** Returns false if the position has nothing to supersede, or if the other sites' checkpoints are another consumer's. */
     static boolean canReset(GroupUpdate update, Position position) {
         List<Version> versions = position.listVersions();

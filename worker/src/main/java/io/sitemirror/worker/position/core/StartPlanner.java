@@ -83,7 +83,7 @@ public final class StartPlanner {
         if (translation.local().offset() < position.offset) {
             return precedesGap(translation) || translation.local().kind() == LocalPosition.Kind.DIVERGED;
         }
-        return !selector.mayBeInLostHistory(translation.checkpoint())
+        return !selector.isUnproven(translation.checkpoint())
                 && !position.hasFlag(Flag.UNEXPLAINED_REWIND)
                 && !position.needsReplayCheck();
     }

@@ -1,8 +1,10 @@
 package io.sitemirror.worker.position.core;
 
+import io.sitemirror.worker.position.model.VersionVector;
 import java.util.Collection;
 import java.util.List;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The part of a {@link Checkpoint} that an advance leaves unchanged.
@@ -13,30 +15,59 @@ import java.util.TreeSet;
  * @param fallback whether the checkpoint counts only if no other exists: another replicator's commit, the seed of a group in
  *     {@code groups.latest}, or the commit of a site that has left a conflict
  * @param seed whether the site has no offset, and the checkpoint stands for the start that the reset policy chooses
+ * @param deletion the counter in {@link GroupFacts#deletions} of the deletion that removed the commit, or 0
+ * @param overrideBase if the site's last rewind has only overridden others, the rewinds of the offset that it continued
  */
 public record Version(
-        String site, Lineage lineage, long revision, List<String> conflictSites, boolean fallback, boolean seed) {
+        String site,
+        Lineage lineage,
+        long revision,
+        List<String> conflictSites,
+        boolean fallback,
+        boolean seed,
+        long deletion,
+        @Nullable VersionVector overrideBase) {
+    /** Creates a version that is neither deleted nor an override. */
+    public Version(
+            String site, Lineage lineage, long revision, List<String> conflictSites, boolean fallback, boolean seed) {
+        this(site, lineage, revision, conflictSites, fallback, seed, 0, null);
+    }
+
     public static Version of(String site, Lineage lineage) {
         return new Version(site, lineage, 0, List.of(), false, false);
     }
 
+    /** Such a checkpoint can lower an offset, but raises none. */
+    public boolean isDeleted() {
+        return deletion != 0;
+    }
+
     Version withLineage(Lineage newLineage) {
-        return new Version(site, newLineage, revision, conflictSites, fallback, seed);
+        return new Version(site, newLineage, revision, conflictSites, fallback, seed, deletion, overrideBase);
     }
 
     Version withRevision(long newRevision) {
-        return new Version(site, lineage, newRevision, conflictSites, fallback, seed);
+        return new Version(site, lineage, newRevision, conflictSites, fallback, seed, deletion, overrideBase);
     }
 
     Version withConflict(Collection<String> sites) {
-        return new Version(site, lineage, revision, List.copyOf(new TreeSet<>(sites)), fallback, seed);
+        return new Version(
+                site, lineage, revision, List.copyOf(new TreeSet<>(sites)), fallback, seed, deletion, overrideBase);
+    }
+
+    Version withOverrideBase(@Nullable VersionVector base) {
+        return new Version(site, lineage, revision, conflictSites, fallback, seed, deletion, base);
     }
 
     Version toFallback() {
-        return new Version(site, lineage, revision, List.of(), true, seed);
+        return new Version(site, lineage, revision, List.of(), true, seed, deletion, overrideBase);
     }
 
     Version toSeed() {
-        return new Version(site, lineage, revision, conflictSites, fallback, true);
+        return new Version(site, lineage, revision, conflictSites, fallback, true, deletion, overrideBase);
+    }
+
+    Version withDeletion(long counter) {
+        return new Version(site, lineage, revision, conflictSites, fallback, seed, counter, overrideBase);
     }
 }

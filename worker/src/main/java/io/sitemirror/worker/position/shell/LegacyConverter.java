@@ -52,7 +52,9 @@ final class LegacyConverter {
                         version.revision() + (withdrawn ? 1 : 0),
                         withdrawn ? List.of() : version.conflictSites(),
                         version.fallback() || withdrawn,
-                        version.seed()),
+                        version.seed(),
+                        legacy.topicDeleted() ? 0 : legacy.deletionTimeMs(),
+                        null),
                 checkpoint.progress(),
                 checkpoint.metadata(),
                 0);

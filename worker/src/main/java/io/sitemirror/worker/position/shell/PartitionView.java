@@ -12,6 +12,7 @@ import io.sitemirror.worker.position.core.LogView;
 import io.sitemirror.worker.position.core.Progress;
 import io.sitemirror.worker.position.core.TopicView;
 import io.sitemirror.worker.position.state.MirrorScope;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongSupplier;
@@ -142,6 +143,21 @@ final class PartitionView implements LogView {
                 ? HistoryOrder.UNKNOWN
                 : history.comparePositions(toHistoryPosition(progress), toHistoryPosition(other));
         return order == HistoryOrder.EQUAL || order == HistoryOrder.AFTER;
+    }
+
+    @Override
+    public boolean sharesHistoryIds(Progress progress, Progress other) {
+        OriginHistory history = offsets.findHistory(getPartition());
+        return LogView.super.sharesHistoryIds(progress, other)
+                || (history != null
+                        && !Collections.disjoint(
+                                history.listChain(progress.historyId()), history.listChain(other.historyId())));
+    }
+
+    @Override
+    public boolean hasLostTail() {
+        List<OriginGap> gaps = offsets.findGaps(getPartition());
+        return gaps != null && gaps.stream().anyMatch(OriginGap::isLostTail);
     }
 
     @Override

@@ -148,11 +148,13 @@ final class PlanRunner implements WritePlanner {
         }
         OffsetPlan plan = OffsetPlanner.planOffset(position.group, position.index, view.select(position));
         // Unlike the other preparations, these two do not depend on a translation that is in flight.
+        // A checkpoint stays awaited until its transaction, because its successor can arrive just before that.
         for (int count = 0;
                 count < MAX_PREPARATION_COUNT
                         && plan instanceof OffsetPlan.Prepare prepare
                         && (prepare.event() instanceof GroupEvent.TopicChecked
-                                || prepare.event() instanceof GroupEvent.LookupStarted);
+                                || (prepare.event() instanceof GroupEvent.LookupStarted started
+                                        && started.checkpoint() != null));
                 count++) {
             table.applyEvent(position.group, prepare.event());
             plan = OffsetPlanner.planOffset(position.group, position.index, view.select(position));
@@ -300,6 +302,7 @@ final class PlanRunner implements WritePlanner {
             return createWrite(position, null);
         }
         if (plan instanceof OffsetPlan.Commit commit && !lacksOnlyRejectedMetadata(position, commit.translation())) {
+            RewoundRanges.addUnconvertedCommit(position, commit.translation());
             return createWrite(position, commit.translation());
         }
         Translation translation = plan instanceof OffsetPlan.Keep keep

@@ -3,6 +3,7 @@ package io.sitemirror.worker.position.shell;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.position.core.Checkpoint;
 import io.sitemirror.worker.position.core.Position;
+import io.sitemirror.worker.position.core.Translation;
 import io.sitemirror.worker.position.model.VersionVector;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -51,6 +52,15 @@ final class RewoundRanges {
         return lowest != null && replaying ? lowest.getSite() : null;
     }
 
+    /** Estimates the origin offset of a commit that {@code translation} lowers before it has become a checkpoint. */
+    static void addUnconvertedCommit(TrackedPosition tracked, Translation translation) {
+        long loweredCount = tracked.getCommittedOffset() - translation.local().offset();
+        Checkpoint checkpoint = translation.checkpoint();
+        if (loweredCount > 0 && checkpoint != null && tracked.group.needsConversion(tracked.index)) {
+            tracked.rewoundEndOffset = Math.max(
+                    tracked.rewoundEndOffset, checkpoint.progress().position().offset() + loweredCount);
+        }
+    }
     /** Returns the commits that lack a rewind of {@code current}, and are further in the same topic. */
     static List<Checkpoint> listFurtherCommits(Position position, Checkpoint current) {
         OriginPosition start = current.progress().position();

@@ -14,6 +14,7 @@ import io.sitemirror.worker.proto.StoredPositionBlock;
 import io.sitemirror.worker.proto.UnionVersion;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -70,7 +71,9 @@ record VersionEntry(
                     union.getRevision(),
                     sortSites(message.getConflictSitesList()),
                     union.getFallback(),
-                    message.getSeed());
+                    message.getSeed(),
+                    union.getDeletion(),
+                    union.getOverride() ? VersionVector.of(union.getOverrideBaseMap()) : null);
             return new VersionEntry(version, !message.getInexact(), gaps, staleEpoch, LegacyDetails.NONE);
         }
         LegacyDetails legacy = new LegacyDetails(
@@ -133,11 +136,15 @@ record VersionEntry(
                 .setAssignedWithEpoch(legacy.commitsEpochs())
                 .setStatefulStreams(legacy.statefulStreams());
         if (!legacy.converted()) {
+            VersionVector overrideBase = version.overrideBase();
             message.getUnionVersionBuilder()
                     .setGeneration(lineage.generation())
                     .addAllStarts(lineage.starts())
                     .setRevision(version.revision())
-                    .setFallback(version.fallback());
+                    .setFallback(version.fallback())
+                    .setDeletion(version.deletion())
+                    .setOverride(overrideBase != null)
+                    .putAllOverrideBase(overrideBase == null ? Map.of() : new TreeMap<>(overrideBase.counters()));
         }
         if (legacy.patterns() != null) {
             message.setSubscribed(true).addAllPatterns(legacy.patterns());

@@ -134,7 +134,9 @@ class GroupMachineTest {
         assertOffsets(FIRST, 150, -1, 150);
         east.applyEvent(new GroupEvent.MoveCommand(false, east.log.timeMs));
         mesh.advanceSeconds(1);
-        assertOffsets(FIRST, 150, 150, 150);
+        // All commits in the partition have been deleted.
+        assertOffsets(FIRST, 0, 0, 0);
+        assertOffsets(SECOND, 100, 100, 100);
     }
 
     @Test
