@@ -3,6 +3,7 @@ package io.sitemirror.gateway;
 import io.sitemirror.gateway.route.RouteWatcher;
 import io.sitemirror.gateway.site.ActiveSite;
 import io.sitemirror.gateway.site.Deployment;
+import io.sitemirror.gateway.site.GatewayMemory;
 import io.sitemirror.gateway.transport.Limits;
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.route.Route;
@@ -20,6 +21,7 @@ public final class Gateway implements AutoCloseable {
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
     private final Deployment deployment;
     private final Listeners listeners;
+    private final GatewayMemory memory;
     private final RouteWatcher watcher;
     private @Nullable ActiveSite activeSite;
     private volatile @Nullable Route servedRoute;
@@ -28,6 +30,7 @@ public final class Gateway implements AutoCloseable {
             throws IOException {
         this.deployment = deployment;
         listeners = new Listeners(options, threadCount, Limits.DEFAULT);
+        memory = new GatewayMemory(deployment.createClients());
         watcher = new RouteWatcher(routeName, deployment.createClients(), this::followRoute);
     }
 
@@ -44,6 +47,7 @@ public final class Gateway implements AutoCloseable {
     @Override
     public void close() {
         watcher.close();
+        memory.close();
         termination.complete(null);
         synchronized (this) {
             listeners.close();
@@ -64,7 +68,7 @@ public final class Gateway implements AutoCloseable {
             MirrorConfig config = deployment.getConfig(route.activeSite());
             BrokerSecurity security = BrokerSecurity.fromProperties(
                     config.getSite(route.activeSite()).kafkaProperties());
-            ActiveSite site = new ActiveSite(config, route.activeSite(), route.slots());
+            ActiveSite site = new ActiveSite(config, route, memory);
             activeSite = site;
             listeners.serveRoute(route, site.getContext(), security);
             site.getContext().thenRun(() -> {

@@ -6,15 +6,20 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.sitemirror.gateway.transport.Reply;
 import io.sitemirror.gateway.transport.Request;
 import io.sitemirror.gateway.transport.RequestHandler;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
@@ -35,7 +40,6 @@ public final class ClientSession implements RequestHandler {
     private final ClassicGroupHandler classicGroups;
     private final ConsumerGroupHandler consumerGroups;
     private final ProduceHandler produces;
-    private final MovedMember movedMember;
     private boolean authenticated;
 
     public ClientSession(SessionContext context, boolean requiresSasl) {
@@ -43,13 +47,15 @@ public final class ClientSession implements RequestHandler {
         authenticated = !requiresSasl;
         metadata = new MetadataHandler(context);
         TopicAccess access = new TopicAccess(metadata);
-        fetches = new FetchHandler(context, access);
-        offsetLists = new ListOffsetsHandler(context, access);
-        commits = new OffsetCommitHandler(context, access);
-        movedMember = new MovedMember(context.route());
-        offsetFetches = new OffsetFetchHandler(context, access, movedMember);
-        classicGroups = new ClassicGroupHandler(context);
-        consumerGroups = new ConsumerGroupHandler(context);
+        Set<TopicPartition> outOfRangePartitions = new HashSet<>();
+        fetches = new FetchHandler(context, access, outOfRangePartitions);
+        offsetLists = new ListOffsetsHandler(context, access, outOfRangePartitions);
+        SessionPositions positions = new SessionPositions();
+        Handover handover = new Handover(context);
+        commits = new OffsetCommitHandler(context, metadata, access, positions, handover);
+        offsetFetches = new OffsetFetchHandler(context, access, positions, handover);
+        classicGroups = new ClassicGroupHandler(context, handover);
+        consumerGroups = new ConsumerGroupHandler(context, handover);
         produces = new ProduceHandler(context);
     }
 
@@ -92,11 +98,7 @@ public final class ClientSession implements RequestHandler {
         return switch (request.getApi()) {
             case FETCH -> fetches.fetchRecords(request, (FetchRequestData) body);
             case PRODUCE -> produces.produceRecords(request, (ProduceRequestData) body);
-            default ->
-                handleControlRequest(request, body).thenApply(response -> {
-                    movedMember.observeExchange(body, response);
-                    return request.createReply(response);
-                });
+            default -> handleControlRequest(request, body).thenApply(request::createReply);
         };
     }
 
@@ -112,7 +114,9 @@ public final class ClientSession implements RequestHandler {
             case CONSUMER_GROUP_HEARTBEAT ->
                 consumerGroups.sendHeartbeat(request, (ConsumerGroupHeartbeatRequestData) body);
             case INIT_PRODUCER_ID -> produces.initProducerId(request, (InitProducerIdRequestData) body);
-            case HEARTBEAT, LEAVE_GROUP, SASL_HANDSHAKE, SASL_AUTHENTICATE -> context.forwardRequest(request, body);
+            case HEARTBEAT -> classicGroups.sendHeartbeat(request, (HeartbeatRequestData) body);
+            case LEAVE_GROUP -> classicGroups.leaveGroup(request, (LeaveGroupRequestData) body);
+            case SASL_HANDSHAKE, SASL_AUTHENTICATE -> context.forwardRequest(request, body);
             default -> throw new IllegalStateException("No handler exists for " + request.getApi());
         };
     }

@@ -18,8 +18,10 @@ import org.apache.kafka.common.protocol.Errors;
 /** Serves the heartbeats of KIP-848 groups. The broker assigns local partitions, so these members get no placeholders. */
 final class ConsumerGroupHandler {
     private final SessionContext context;
+    private final Handover handover;
 
-    ConsumerGroupHandler(SessionContext context) {
+    ConsumerGroupHandler(SessionContext context, Handover handover) {
+        this.handover = handover;
         this.context = context;
     }
 
@@ -35,14 +37,20 @@ final class ConsumerGroupHandler {
                     .flatMap(name -> context.getNamespace().listLocalTopics(name).stream())
                     .toList());
         }
+        ConsumerGroupHeartbeatRequestData localRequest = body.duplicate();
         if (body.topicPartitions() != null) {
-            body.setTopicPartitions(toLocalPartitions(body.topicPartitions()));
+            localRequest.setTopicPartitions(toLocalPartitions(body.topicPartitions()));
         }
-        return context.<ConsumerGroupHeartbeatResponseData>forwardMemberRequest(request, body)
-                .thenCompose(response -> {
+        return (body.memberEpoch() == 0
+                        ? handover.awaitCommits(body.groupId(), Handover.CONSUMER_REBALANCE_AGE_MS)
+                        : CompletableFuture.<Void>completedFuture(null))
+                .thenCompose(unused ->
+                        context.<ConsumerGroupHeartbeatResponseData>forwardMemberRequest(request, localRequest))
+                .thenCompose(local -> {
                     if (body.memberEpoch() != 0) {
-                        response.setErrorCode(replaceGroupNotFound(response.errorCode()));
+                        local.setErrorCode(replaceGroupNotFound(local.errorCode()));
                     }
+                    ConsumerGroupHeartbeatResponseData response = handover.convertHeartbeat(body, local);
                     var assignment = response.assignment();
                     if (assignment == null) {
                         return completedFuture(response);

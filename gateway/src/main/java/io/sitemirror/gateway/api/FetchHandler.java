@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
@@ -54,8 +55,11 @@ final class FetchHandler {
     private final Map<TopicPartition, PartitionReader> readers = new HashMap<>();
     private final SessionContext context;
     private final TopicAccess access;
+    private final Set<TopicPartition> outOfRangePartitions;
 
-    FetchHandler(SessionContext context, TopicAccess access) {
+    /** {@code outOfRangePartitions} gets the local partitions in which the first position on this connection was deleted. */
+    FetchHandler(SessionContext context, TopicAccess access, Set<TopicPartition> outOfRangePartitions) {
+        this.outOfRangePartitions = outOfRangePartitions;
         this.context = context;
         this.access = access;
     }
@@ -128,7 +132,12 @@ final class FetchHandler {
                 TopicPartition key = log.getPartition().topicPartition();
                 PartitionReader reader = readers.get(key);
                 if (reader == null || ((reader.hasFailed() || !reader.isAt(log, position)) && !reader.isBusy())) {
-                    reader = new PartitionReader(context, log, position);
+                    if (reader == null) {
+                        context.site()
+                                .fetchStarts()
+                                .recordStart(request.header().clientId(), key, position);
+                    }
+                    reader = new PartitionReader(context, log, position, reader != null && reader.hasDelivered());
                     readers.put(key, reader);
                 }
                 if (reader.isAt(log, position)) {
@@ -145,7 +154,16 @@ final class FetchHandler {
                 FetchCursor cursor = read.reader().findCursor();
                 PartitionLog log = read.reader().getLog();
                 TopicIdPartition local = log.getPartition();
+                if (cursor != null && !outOfRangePartitions.isEmpty()) {
+                    outOfRangePartitions.remove(local.topicPartition());
+                }
                 if (read.reader().isOutOfRange()) {
+                    if (!read.reader().hasDelivered()) {
+                        outOfRangePartitions.add(local.topicPartition());
+                        context.site()
+                                .fetchStarts()
+                                .recordOutOfRange(request.header().clientId(), local.topicPartition());
+                    }
                     setError(read.result(), Errors.OFFSET_OUT_OF_RANGE);
                 } else if (cursor == null) {
                     shortenWait();
@@ -221,6 +239,7 @@ final class FetchHandler {
             } else if (cursor != null && log.isValid()) {
                 try {
                     cursor.rewritePartition(local, read.result());
+                    read.reader().markDelivered();
                 } catch (UnmappedRecordException e) {
                     LookupFailures.reportFailure(context, log, e);
                     read.reader().markFailed();

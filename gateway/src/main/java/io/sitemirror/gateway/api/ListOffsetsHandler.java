@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
@@ -31,8 +32,11 @@ final class ListOffsetsHandler {
 
     private final SessionContext context;
     private final TopicAccess access;
+    private final Set<TopicPartition> outOfRangePartitions;
 
-    ListOffsetsHandler(SessionContext context, TopicAccess access) {
+    /** See {@link FetchHandler} for {@code outOfRangePartitions}. */
+    ListOffsetsHandler(SessionContext context, TopicAccess access, Set<TopicPartition> outOfRangePartitions) {
+        this.outOfRangePartitions = outOfRangePartitions;
         this.context = context;
         this.access = access;
     }
@@ -74,7 +78,7 @@ final class ListOffsetsHandler {
                                 new ListOffsetsPartition()
                                         .setPartitionIndex(log.getPartition().partition())
                                         .setCurrentLeaderEpoch(log.getLeaderEpoch())
-                                        .setTimestamp(partition.timestamp()));
+                                        .setTimestamp(selectTimestamp(log, partition.timestamp())));
                     }
                 }
             }
@@ -92,6 +96,17 @@ final class ListOffsetsHandler {
                         localRequest, LOCAL_VERSION, request.header().clientId())
                 .thenCompose(local -> convertOffsets(local, queries)
                         .thenApply(unused -> response.setThrottleTimeMs(local.throttleTimeMs())));
+    }
+
+    /**
+     * A position from another site can be below this log's start, where a reset to the end would skip all retained records. The
+     * consumer continues at the log start, to which the workers also raise a translation.
+     */
+    private long selectTimestamp(PartitionLog log, long timestamp) {
+        return timestamp == ListOffsetsRequest.LATEST_TIMESTAMP
+                        && outOfRangePartitions.contains(log.getPartition().topicPartition())
+                ? ListOffsetsRequest.EARLIEST_TIMESTAMP
+                : timestamp;
     }
 
     private CompletableFuture<Void> convertOffsets(ListOffsetsResponseData local, Map<TopicPartition, Query> queries) {

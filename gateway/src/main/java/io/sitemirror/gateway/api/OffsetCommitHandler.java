@@ -3,13 +3,21 @@ package io.sitemirror.gateway.api;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.sitemirror.client.ClampedPosition;
+import io.sitemirror.gateway.api.CommitCheck.Action;
+import io.sitemirror.gateway.api.CommitCheck.Decision;
 import io.sitemirror.gateway.log.LocalPosition;
 import io.sitemirror.gateway.log.PartitionLog;
+import io.sitemirror.gateway.numbering.VirtualOffsets;
 import io.sitemirror.gateway.transport.Request;
+import io.sitemirror.worker.proto.GroupStartQuery;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
@@ -18,128 +26,294 @@ import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResponsePartition;
 import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResponseTopic;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stores commits as ordinary local offsets, so workers, lag monitors and direct consumers read them unchanged. A position
- * beyond a copy is stored as the copy's end. A placeholder's commit is acknowledged and not stored.
+ * beyond a copy is stored as the copy's end.
  */
 final class OffsetCommitHandler {
-    /** Earlier versions have no leader epoch, without which a lost tail cannot be recognized. */
-    private static final int MIN_LOCAL_VERSION = 6;
+    private static final int RETRY_DELAY_MS = 100;
+    private static final int MAX_WAIT_MS = 1_000;
 
-    private record Commit(
-            PartitionLog log,
-            OffsetCommitRequestPartition request,
-            OffsetCommitResponsePartition result,
-            CompletableFuture<LocalPosition> lookup) {}
+    /** The commit in one partition that the site has. */
+    private static final class PartitionCommit {
+        final TopicPartition virtual;
+        final PartitionLog log;
+        final OffsetCommitRequestPartition request;
+        final OffsetCommitResponsePartition result;
+        final CompletableFuture<LocalPosition> lookup;
+
+        @Nullable
+        Decision decision;
+
+        PartitionCommit(
+                TopicPartition virtual,
+                PartitionLog log,
+                OffsetCommitRequestPartition request,
+                OffsetCommitResponsePartition result,
+                CompletableFuture<LocalPosition> lookup) {
+            this.virtual = virtual;
+            this.log = log;
+            this.request = request;
+            this.result = result;
+            this.lookup = lookup;
+        }
+    }
 
     private final SessionContext context;
     private final TopicAccess access;
+    private final SessionPositions positions;
+    private final Handover handover;
+    private final StartResolver resolver;
+    private final CommitCheck check;
+    private final CommitSender sender;
 
-    OffsetCommitHandler(SessionContext context, TopicAccess access) {
+    OffsetCommitHandler(
+            SessionContext context,
+            MetadataHandler metadata,
+            TopicAccess access,
+            SessionPositions positions,
+            Handover handover) {
         this.context = context;
         this.access = access;
+        this.positions = positions;
+        this.handover = handover;
+        resolver = new StartResolver(context);
+        check = new CommitCheck(context, resolver);
+        sender = new CommitSender(context, metadata);
     }
 
     CompletableFuture<OffsetCommitResponseData> commitOffsets(Request request, OffsetCommitRequestData body) {
-        OffsetCommitResponseData response = new OffsetCommitResponseData();
         return access.checkTopics(request, body.topics(), OffsetCommitRequestTopic::name)
-                .thenCompose(errors -> {
-                    Map<TopicPartition, Commit> commits = startLookups(body, errors, response);
-                    return context.awaitAll(commits.values().stream()
-                                    .map(Commit::lookup)
-                                    .toList())
-                            .thenCompose(unused -> sendLocalRequest(request, body, commits, response));
-                });
+                .thenCompose(errors -> new Commit(request, body).start(errors));
     }
 
-    private Map<TopicPartition, Commit> startLookups(
-            OffsetCommitRequestData body, Map<String, Errors> topicErrors, OffsetCommitResponseData response) {
-        Map<TopicPartition, Commit> commits = new LinkedHashMap<>();
-        for (OffsetCommitRequestTopic topic : body.topics()) {
-            OffsetCommitResponseTopic topicResult = new OffsetCommitResponseTopic().setName(topic.name());
-            response.topics().add(topicResult);
-            for (OffsetCommitRequestPartition partition : topic.partitions()) {
-                OffsetCommitResponsePartition result =
-                        new OffsetCommitResponsePartition().setPartitionIndex(partition.partitionIndex());
-                topicResult.partitions().add(result);
-                PartitionLog log = context.getPartitions().findLog(topic.name(), partition.partitionIndex());
-                Errors error = topicErrors.get(topic.name());
-                if (error != null) {
-                    result.setErrorCode(
-                            (error == Errors.LEADER_NOT_AVAILABLE ? Errors.COORDINATOR_LOAD_IN_PROGRESS : error)
-                                    .code());
-                } else if (log != null && commits.containsKey(log.getPartition().topicPartition())) {
-                    result.setErrorCode(Errors.INVALID_REQUEST.code());
-                } else if (log != null) {
-                    // Clients retry after this error. It stays unless the broker answers for the partition.
-                    result.setErrorCode(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
-                    commits.put(
-                            log.getPartition().topicPartition(),
-                            new Commit(log, partition, result, findLocalPosition(log, partition.committedOffset())));
+    /** The state of one request. A partition keeps a retriable error unless a step replaces it. */
+    private final class Commit {
+        private final OffsetCommitResponseData response = new OffsetCommitResponseData();
+        private final Map<TopicIdPartition, PartitionCommit> commits = new LinkedHashMap<>();
+        private final long deadlineMs = context.site().getAgeMs() + MAX_WAIT_MS;
+        private final Request request;
+        private final OffsetCommitRequestData body;
+        private final @Nullable String formerSite;
+
+        Commit(Request request, OffsetCommitRequestData body) {
+            this.request = request;
+            this.body = body;
+            formerSite = handover.findFormerSite(body.groupId(), body.memberId());
+        }
+
+        CompletableFuture<OffsetCommitResponseData> start(Map<String, Errors> topicErrors) {
+            for (OffsetCommitRequestTopic topic : body.topics()) {
+                OffsetCommitResponseTopic topicResult = new OffsetCommitResponseTopic().setName(topic.name());
+                response.topics().add(topicResult);
+                for (OffsetCommitRequestPartition partition : topic.partitions()) {
+                    OffsetCommitResponsePartition result =
+                            new OffsetCommitResponsePartition().setPartitionIndex(partition.partitionIndex());
+                    topicResult.partitions().add(result);
+                    Errors error = addPartition(topic.name(), partition, result, topicErrors.get(topic.name()));
+                    result.setErrorCode(error.code());
                 }
             }
+            return context.awaitAll(commits.values().stream()
+                            .map(commit -> commit.lookup)
+                            .toList())
+                    .thenCompose(unused -> checkCommits(decideKnownCommits()))
+                    .thenCompose(unused -> storeCommits())
+                    .thenApply(unused -> response);
         }
-        return commits;
-    }
 
-    /** A negative offset is a client's code for a reset, and is stored as it is. */
-    private CompletableFuture<LocalPosition> findLocalPosition(PartitionLog log, long position) {
-        return position < 0
-                ? completedFuture(new LocalPosition(LocalPosition.Kind.WITHIN, position, -1, position))
-                : LookupFailures.findClientPosition(context, log, position);
-    }
-
-    private CompletableFuture<OffsetCommitResponseData> sendLocalRequest(
-            Request request,
-            OffsetCommitRequestData body,
-            Map<TopicPartition, Commit> commits,
-            OffsetCommitResponseData response) {
-        ByTopic<String, OffsetCommitRequestPartition> localPartitions = new ByTopic<>();
-        commits.forEach((partition, commit) -> {
-            LocalPosition local = LookupFailures.getResult(context, commit.log(), commit.lookup());
-            if (local != null && commit.log().isValid()) {
-                localPartitions.addPartition(
-                        partition.topic(),
-                        new OffsetCommitRequestPartition()
-                                .setPartitionIndex(partition.partition())
-                                .setCommittedOffset(local.offset())
-                                .setCommittedLeaderEpoch(
-                                        isRewind(body.groupId(), commit, local) ? -1 : local.localEpoch())
-                                .setCommittedMetadata(commit.request().committedMetadata()));
+        private Errors addPartition(
+                String topic,
+                OffsetCommitRequestPartition partition,
+                OffsetCommitResponsePartition result,
+                @Nullable Errors topicError) {
+            TopicPartition virtual = new TopicPartition(topic, partition.partitionIndex());
+            PartitionLog log = context.getPartitions().findLog(topic, partition.partitionIndex());
+            long position = partition.committedOffset();
+            if (topicError != null) {
+                return topicError == Errors.LEADER_NOT_AVAILABLE ? Errors.COORDINATOR_LOAD_IN_PROGRESS : topicError;
             }
-        });
-        if (localPartitions.isEmpty()) {
-            return completedFuture(response);
+            if (log == null) {
+                return checkPlaceholder(virtual, position);
+            }
+            if (commits.containsKey(log.getPartition())) {
+                return Errors.INVALID_REQUEST;
+            }
+            // A negative offset is a client's code for a reset, and is stored as it is.
+            CompletableFuture<LocalPosition> lookup = position < 0
+                    ? completedFuture(new LocalPosition(LocalPosition.Kind.WITHIN, position, -1, position))
+                    : LookupFailures.findClientPosition(context, log, position);
+            commits.put(log.getPartition(), new PartitionCommit(virtual, log, partition, result, lookup));
+            return Errors.COORDINATOR_LOAD_IN_PROGRESS;
         }
-        body.setTopics(localPartitions.listTopics((name, partitions) ->
-                new OffsetCommitRequestTopic().setName(name).setPartitions(partitions)));
-        int version = Math.max(request.getVersion(), MIN_LOCAL_VERSION);
-        return context.broker()
-                .<OffsetCommitResponseData>sendRequest(
-                        body, version, request.header().clientId())
-                .thenApply(local -> {
-                    for (OffsetCommitResponseTopic topic : local.topics()) {
-                        for (OffsetCommitResponsePartition partition : topic.partitions()) {
-                            requireNonNull(commits.get(new TopicPartition(topic.name(), partition.partitionIndex())))
-                                    .result()
-                                    .setErrorCode(ConsumerGroupHandler.replaceGroupNotFound(partition.errorCode()));
-                        }
-                    }
-                    return response.setThrottleTimeMs(local.throttleTimeMs());
-                });
-    }
 
-    /**
-     * Returns whether the position is below the group's unclamped checkpoint. Its local offset can still be an advance, so
-     * the commit omits its leader epoch, which makes the workers discard that checkpoint.
-     */
-    private boolean isRewind(String groupId, Commit commit, LocalPosition local) {
-        PartitionLog log = commit.log();
-        ClampedPosition clamped = context.site()
-                .positions()
-                .findClampedPosition(groupId, log.getPartition().topicPartition());
-        return clamped != null
-                && commit.request().committedOffset() < log.findPosition(local.offset(), clamped.unclamped());
+        /** No offset can be stored there. Dropping an advance costs repeats, but dropping a rewind would skip its replay. */
+        private Errors checkPlaceholder(TopicPartition partition, long position) {
+            SessionPositions.Entry previous = positions.findEntry(body.groupId(), partition);
+            if (previous != null
+                    ? position >= previous.position()
+                    : position <= VirtualOffsets.BEGINNING || isMember()) {
+                return Errors.NONE;
+            }
+            context.getPartitions().refreshMetadata();
+            reportFailure(
+                    partition, new KafkaException("Site " + context.route().activeSite() + " lacks the partition"));
+            return Errors.UNKNOWN_TOPIC_OR_PARTITION;
+        }
+
+        /** Returns the commits whose decision needs the group's current position. */
+        private List<PartitionCommit> decideKnownCommits() {
+            List<PartitionCommit> unchecked = new ArrayList<>();
+            for (PartitionCommit commit : commits.values()) {
+                LocalPosition local = LookupFailures.getResult(context, commit.log, commit.lookup);
+                long position = commit.request.committedOffset();
+                SessionPositions.Entry previous = positions.findEntry(body.groupId(), commit.virtual);
+                if (local == null) {
+                    continue;
+                }
+                if (position < 0) {
+                    commit.decision = new Decision(Action.STORE, position, -1, false, true);
+                } else if (formerSite == null
+                        && (previous == null
+                                // A member has fetched its position here, and an origin's has no checkpoint beyond it.
+                                ? isMember() && !commit.log.isCopy()
+                                : previous.confirmed() || CommitCheck.isUndecidable(position, local))) {
+                    commit.decision = CommitCheck.decideSuccessor(position, local, previous);
+                } else {
+                    unchecked.add(commit);
+                }
+            }
+            return unchecked;
+        }
+
+        private CompletableFuture<Void> checkCommits(List<PartitionCommit> unchecked) {
+            if (unchecked.isEmpty()) {
+                return completedFuture(null);
+            }
+            List<TopicPartition> partitions = unchecked.stream()
+                    .map(commit -> commit.log.getPartition().topicPartition())
+                    .toList();
+            return resolver.fetchCommits(request.header().clientId(), body.groupId(), partitions)
+                    .thenCompose(stored -> {
+                        if (stored.error() != Errors.NONE) {
+                            unchecked.forEach(commit ->
+                                    commit.result.setErrorCode(stored.error().code()));
+                            return completedFuture(null);
+                        }
+                        // A rewind that arrives later supersedes these commits, so the workers need not wait for other
+                        // sites.
+                        GroupStartQuery.Builder query = GroupStartQuery.newBuilder()
+                                .setGroup(body.groupId())
+                                .setMaxAgeMs(Long.MAX_VALUE)
+                                .setFormerSite(Objects.requireNonNullElse(formerSite, ""));
+                        var starts = resolver.resolveStarts(
+                                query,
+                                unchecked.stream().map(commit -> commit.log).toList(),
+                                stored);
+                        List<CompletableFuture<Decision>> decisions = unchecked.stream()
+                                .map(commit -> requireNonNull(starts.get(commit.log))
+                                        .thenCompose(start -> check.decideFirst(
+                                                request.header().clientId(),
+                                                commit.log,
+                                                commit.request.committedOffset(),
+                                                commit.lookup.join(),
+                                                start)))
+                                .toList();
+                        return context.awaitAll(decisions).thenCompose(unused -> applyDecisions(unchecked, decisions));
+                    });
+        }
+
+        private CompletableFuture<Void> applyDecisions(
+                List<PartitionCommit> checked, List<CompletableFuture<Decision>> decisions) {
+            boolean retries = context.site().getAgeMs() < deadlineMs;
+            List<PartitionCommit> failed = new ArrayList<>();
+            for (int index = 0; index < checked.size(); index++) {
+                PartitionCommit commit = checked.get(index);
+                if (retries && decisions.get(index).isCompletedExceptionally()) {
+                    failed.add(commit);
+                } else {
+                    commit.decision =
+                            LookupFailures.getResult(context, describePosition(commit.virtual), decisions.get(index));
+                }
+            }
+            return failed.isEmpty()
+                    ? completedFuture(null)
+                    : context.awaitDelay(RETRY_DELAY_MS).thenCompose(elapsed -> checkCommits(failed));
+        }
+
+        private CompletableFuture<Void> storeCommits() {
+            List<PartitionCommit> stored = new ArrayList<>();
+            for (PartitionCommit commit : commits.values()) {
+                Decision decision = commit.decision;
+                if (decision == null || !commit.log.isValid()) {
+                    continue;
+                }
+                switch (decision.action()) {
+                    case STORE -> stored.add(commit);
+                    case DEFER -> commit.result.setErrorCode(Errors.NONE.code());
+                    case REFUSE -> {
+                        commit.result.setErrorCode(Errors.UNKNOWN_MEMBER_ID.code());
+                        reportFailure(
+                                commit.virtual,
+                                new KafkaException(
+                                        "Its commit passes records of " + commit.log
+                                                + " that its former site lacks. Restart an assign() consumer, which then receives them"));
+                    }
+                }
+            }
+            return sendCommits(body, stored).thenCompose(unused -> {
+                // The coordinator accepts a commit without a member only while the group has none.
+                List<PartitionCommit> handedOver = stored.stream()
+                        .filter(commit -> formerSite != null
+                                && Handover.isUnknownMember(commit.result.errorCode())
+                                && requireNonNull(commit.decision).advances())
+                        .toList();
+                return sendCommits(new OffsetCommitRequestData().setGroupId(body.groupId()), handedOver);
+            });
+        }
+
+        private CompletableFuture<Void> sendCommits(OffsetCommitRequestData header, List<PartitionCommit> sent) {
+            Map<TopicIdPartition, OffsetCommitRequestPartition> offsets = new LinkedHashMap<>();
+            for (PartitionCommit commit : sent) {
+                Decision decision = requireNonNull(commit.decision);
+                offsets.put(
+                        commit.log.getPartition(),
+                        new OffsetCommitRequestPartition()
+                                .setPartitionIndex(commit.log.getPartition().partition())
+                                .setCommittedOffset(decision.offset())
+                                .setCommittedLeaderEpoch(decision.leaderEpoch())
+                                .setCommittedMetadata(commit.request.committedMetadata()));
+            }
+            return sender.sendCommit(request, header, offsets).thenAccept(result -> {
+                response.setThrottleTimeMs(Math.max(response.throttleTimeMs(), result.throttleTimeMs()));
+                result.errors().forEach((partition, error) -> {
+                    PartitionCommit commit = requireNonNull(commits.get(partition));
+                    Decision decision = requireNonNull(commit.decision);
+                    commit.result.setErrorCode(error.code());
+                    handover.recordError(body.groupId(), error.code());
+                    if (error == Errors.NONE) {
+                        positions.putEntry(
+                                body.groupId(),
+                                commit.virtual,
+                                new SessionPositions.Entry(
+                                        commit.request.committedOffset(), decision.offset(), decision.confirmed()));
+                    }
+                });
+            });
+        }
+
+        private boolean isMember() {
+            return body.generationIdOrMemberEpoch() >= 0;
+        }
+
+        private String describePosition(TopicPartition partition) {
+            return partition + " of group '" + body.groupId() + "'";
+        }
+
+        private void reportFailure(TopicPartition partition, KafkaException cause) {
+            LookupFailures.reportFailure(context, describePosition(partition), cause);
+        }
     }
 }

@@ -2,13 +2,11 @@ package io.sitemirror.gateway.api;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import io.sitemirror.client.ClampedPosition;
 import io.sitemirror.gateway.log.PartitionLog;
 import io.sitemirror.gateway.numbering.VirtualOffsets;
-import io.sitemirror.gateway.site.GroupPositions;
 import io.sitemirror.gateway.transport.Request;
+import io.sitemirror.worker.proto.GroupStartQuery;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -26,218 +24,154 @@ import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartition;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseTopic;
 import org.apache.kafka.common.protocol.Errors;
-import org.jspecify.annotations.Nullable;
 
-/**
- * Serves OffsetFetch only from a current position. It asks the workers about the group, and then reads the committed
- * offsets, which are therefore at least as new as that answer. It repeats both while a translation is under way.
- */
+/** Serves OffsetFetch only from current positions. While one is not, it asks again, and then lets the client retry. */
 final class OffsetFetchHandler {
-    /** The last version with one group, and the first that waits for transactions, in which translations are committed. */
-    private static final int LOCAL_VERSION = 7;
-
     private static final int RETRY_DELAY_MS = 200;
-    private static final int MAX_ATTEMPT_COUNT = 15;
+    private static final int MAX_WAIT_MS = 3_000;
 
     private final SessionContext context;
     private final TopicAccess access;
-    private final MovedMember movedMember;
+    private final StartResolver resolver;
+    private final SessionPositions positions;
+    private final Handover handover;
 
-    OffsetFetchHandler(SessionContext context, TopicAccess access, MovedMember movedMember) {
-        this.movedMember = movedMember;
+    OffsetFetchHandler(SessionContext context, TopicAccess access, SessionPositions positions, Handover handover) {
         this.context = context;
         this.access = access;
+        this.positions = positions;
+        this.handover = handover;
+        resolver = new StartResolver(context);
     }
 
     CompletableFuture<OffsetFetchResponseData> fetchOffsets(Request request, OffsetFetchRequestData body) {
         List<OffsetFetchRequestTopic> topics = Objects.requireNonNullElse(body.topics(), List.of());
         return access.checkTopics(request, topics, OffsetFetchRequestTopic::name)
-                .thenCompose(errors -> {
-                    Query query = new Query(request, body, errors);
-                    // The broker authorizes the group before any worker is asked.
-                    return query.sendLocalRequest(List.of())
-                            .thenCompose(local -> local.errorCode() == Errors.NONE.code()
-                                    ? query.startAttempt()
-                                    : completedFuture(query.createErrorResponse(local.errorCode())));
-                });
+                .thenCompose(errors -> new Query(request, body, errors).startAttempt());
     }
 
-    /** The state of one request. */
+    /** The state of one request. Its partitions are virtual. */
     private final class Query {
+        private final Set<TopicPartition> requestedPartitions = new LinkedHashSet<>();
+        private final long deadlineMs = context.site().getAgeMs() + MAX_WAIT_MS;
         private final Request request;
         private final OffsetFetchRequestData body;
         private final Map<String, Errors> topicErrors;
-        private int attemptCount;
 
         Query(Request request, OffsetFetchRequestData body, Map<String, Errors> topicErrors) {
             this.request = request;
             this.body = body;
             this.topicErrors = topicErrors;
-        }
-
-        CompletableFuture<OffsetFetchResponseData> sendLocalRequest(@Nullable List<OffsetFetchRequestTopic> topics) {
-            OffsetFetchRequestData localRequest = new OffsetFetchRequestData()
-                    .setGroupId(body.groupId())
-                    .setTopics(topics)
-                    .setRequireStable(true);
-            return context.broker()
-                    .sendRequest(localRequest, LOCAL_VERSION, request.header().clientId());
-        }
-
-        CompletableFuture<OffsetFetchResponseData> startAttempt() {
-            attemptCount++;
-            CompletableFuture<GroupPositions.GroupView> lookup =
-                    context.site().positions().fetchGroup(body.groupId());
-            return context.awaitAll(List.of(lookup)).thenCompose(unused -> {
-                GroupPositions.GroupView group =
-                        LookupFailures.getResult(context, "group '" + body.groupId() + "'", lookup);
-                return group == null
-                        ? completedFuture(createErrorResponse(Errors.COORDINATOR_LOAD_IN_PROGRESS.code()))
-                        : sendLocalRequest(listLocalTopics()).thenCompose(local -> convertResponse(group, local));
-            });
-        }
-
-        /** Version 1 has errors only per partition. */
-        OffsetFetchResponseData createErrorResponse(short errorCode) {
-            return createResponse(
-                            listRequestedPartitions(),
-                            partition -> new OffsetFetchResponsePartition()
-                                    .setCommittedOffset(-1)
-                                    .setErrorCode(errorCode))
-                    .setErrorCode(errorCode);
-        }
-
-        private Set<TopicPartition> listRequestedPartitions() {
-            Set<TopicPartition> partitions = new LinkedHashSet<>();
             if (body.topics() != null) {
                 body.topics()
                         .forEach(topic -> topic.partitionIndexes()
-                                .forEach(index -> partitions.add(new TopicPartition(topic.name(), index))));
+                                .forEach(index -> requestedPartitions.add(new TopicPartition(topic.name(), index))));
             }
-            return partitions;
         }
 
-        private @Nullable List<OffsetFetchRequestTopic> listLocalTopics() {
-            ByTopic<String, Integer> localPartitions = new ByTopic<>();
-            for (TopicPartition partition : listRequestedPartitions()) {
-                TopicPartition local = context.getNamespace().toLocal(partition.topic(), partition.partition());
-                if (local != null) {
-                    localPartitions.addPartition(local.topic(), local.partition());
-                }
-            }
-            return body.topics() == null
-                    ? null
-                    : localPartitions.listTopics((name, indexes) ->
-                            new OffsetFetchRequestTopic().setName(name).setPartitionIndexes(indexes));
+        /** The broker authorizes the group before any worker is asked. */
+        CompletableFuture<OffsetFetchResponseData> startAttempt() {
+            List<TopicPartition> localPartitions = requestedPartitions.stream()
+                    .map(partition -> context.getNamespace().toLocal(partition.topic(), partition.partition()))
+                    .filter(Objects::nonNull)
+                    .toList();
+            return resolver.fetchCommits(
+                            request.header().clientId(), body.groupId(), body.topics() == null ? null : localPartitions)
+                    .thenCompose(commits -> commits.error() == Errors.NONE
+                            ? convertCommits(commits)
+                            : completedFuture(createErrorResponse(commits.error())));
         }
 
-        private CompletableFuture<OffsetFetchResponseData> convertResponse(
-                GroupPositions.GroupView group, OffsetFetchResponseData local) {
-            if (local.errorCode() != Errors.NONE.code()) {
-                return completedFuture(createErrorResponse(local.errorCode()));
-            }
-            Map<TopicPartition, OffsetFetchResponsePartition> commits = new LinkedHashMap<>();
-            for (OffsetFetchResponseTopic topic : local.topics()) {
-                for (OffsetFetchResponsePartition commit : topic.partitions()) {
-                    TopicPartition virtual = context.getNamespace().toVirtual(topic.name(), commit.partitionIndex());
-                    if (virtual != null) {
-                        commits.put(virtual, commit);
-                    }
+        private CompletableFuture<OffsetFetchResponseData> convertCommits(StartResolver.Commits commits) {
+            Map<TopicPartition, OffsetFetchResponsePartition> virtualCommits = new LinkedHashMap<>();
+            commits.partitions().forEach((local, commit) -> {
+                TopicPartition virtual = context.getNamespace().toVirtual(local.topic(), local.partition());
+                if (virtual != null) {
+                    virtualCommits.put(virtual, commit);
+                }
+            });
+            Set<TopicPartition> partitions = body.topics() == null ? virtualCommits.keySet() : requestedPartitions;
+            Map<TopicPartition, OffsetFetchResponsePartition> results = new HashMap<>();
+            Map<TopicPartition, PartitionLog> logs = new HashMap<>();
+            for (TopicPartition partition : partitions) {
+                OffsetFetchResponsePartition commit = virtualCommits.get(partition);
+                PartitionLog log = context.getPartitions().findLog(partition.topic(), partition.partition());
+                if (topicErrors.get(partition.topic()) == Errors.TOPIC_AUTHORIZATION_FAILED
+                        || (commit != null && commit.errorCode() == Errors.TOPIC_AUTHORIZATION_FAILED.code())) {
+                    results.put(partition, createError(Errors.TOPIC_AUTHORIZATION_FAILED));
+                } else if (commit != null && log != null) {
+                    logs.put(partition, log);
+                } else if (commit != null
+                        && (commit.committedOffset() >= 0
+                                || commit.errorCode() == Errors.UNSTABLE_OFFSET_COMMIT.code())) {
+                    context.getPartitions().refreshMetadata();
+                    return retryAttempt(
+                            partition, new KafkaException("It has a commit, but is not in the gateway's metadata"));
+                } else {
+                    // A placeholder's reset policy must not pass the records of a partition that appears meanwhile.
+                    results.put(
+                            partition, new OffsetFetchResponsePartition().setCommittedOffset(VirtualOffsets.BEGINNING));
                 }
             }
-            Set<TopicPartition> partitions = body.topics() == null ? commits.keySet() : listRequestedPartitions();
-            Map<TopicPartition, CompletableFuture<OffsetFetchResponsePartition>> results = new HashMap<>();
-            partitions.forEach(
-                    partition -> results.put(partition, convertCommit(group, partition, commits.get(partition))));
-            return context.awaitAll(results.values()).thenCompose(unused -> {
-                for (var result : results.entrySet()) {
-                    if (result.getValue().isCompletedExceptionally()) {
-                        if (attemptCount < MAX_ATTEMPT_COUNT) {
-                            return context.awaitDelay(RETRY_DELAY_MS).thenCompose(elapsed -> startAttempt());
-                        }
-                        LookupFailures.getResult(
-                                context, result.getKey() + " of group '" + body.groupId() + "'", result.getValue());
-                        return completedFuture(createErrorResponse(Errors.COORDINATOR_LOAD_IN_PROGRESS.code()));
+            // The group's last commits and rewinds before the switch must have arrived.
+            GroupStartQuery.Builder query = GroupStartQuery.newBuilder()
+                    .setGroup(body.groupId())
+                    .setMaxAgeMs(context.site().getAgeMs());
+            var starts = resolver.resolveStarts(query, logs.values(), commits);
+            return context.awaitAll(starts.values()).thenCompose(unused -> {
+                for (var entry : logs.entrySet()) {
+                    Throwable failure = requireNonNull(starts.get(entry.getValue()))
+                            .handle((start, cause) -> cause)
+                            .join();
+                    if (failure != null || !entry.getValue().isValid()) {
+                        return retryAttempt(
+                                entry.getKey(),
+                                failure != null ? failure : new KafkaException("Its log changed during the lookup"));
                     }
                 }
-                return completedFuture(createResponse(
-                                partitions,
-                                partition ->
-                                        requireNonNull(results.get(partition)).join())
-                        .setThrottleTimeMs(local.throttleTimeMs()));
+                logs.forEach((partition, log) -> results.put(
+                        partition,
+                        acceptStart(partition, requireNonNull(starts.get(log)).join())));
+                return completedFuture(createResponse(partitions, partition -> requireNonNull(results.get(partition)))
+                        .setThrottleTimeMs(commits.throttleTimeMs()));
             });
         }
 
-        /** The result fails if the position is not current. */
-        private CompletableFuture<OffsetFetchResponsePartition> convertCommit(
-                GroupPositions.GroupView group,
-                TopicPartition partition,
-                @Nullable OffsetFetchResponsePartition commit) {
-            OffsetFetchResponsePartition result = new OffsetFetchResponsePartition().setCommittedOffset(-1);
-            if (topicErrors.get(partition.topic()) == Errors.TOPIC_AUTHORIZATION_FAILED) {
-                return completedFuture(result.setErrorCode(Errors.TOPIC_AUTHORIZATION_FAILED.code()));
-            }
-            PartitionLog log = context.getPartitions().findLog(partition.topic(), partition.partition());
-            Errors error = commit == null ? Errors.NONE : Errors.forCode(commit.errorCode());
-            if (error == Errors.UNSTABLE_OFFSET_COMMIT
-                    || (log != null
-                            && group.pendingPartitions()
-                                    .contains(log.getPartition().topicPartition()))) {
-                return failedFuture(new KafkaException("Its translation is not committed yet"));
-            }
-            if (commit == null || (log == null && commit.committedOffset() < 0)) {
-                // A placeholder's reset policy must not pass the records of a partition that appears meanwhile.
-                return completedFuture(result.setCommittedOffset(VirtualOffsets.BEGINNING));
-            }
-            if (log == null) {
-                context.getPartitions().refreshMetadata();
-                return failedFuture(new KafkaException("It has a commit, but is not in the gateway's metadata"));
-            }
-            result.setMetadata(commit.metadata()).setErrorCode(commit.errorCode());
-            if (error != Errors.NONE || commit.committedOffset() < 0) {
-                boolean startsAtBeginning =
-                        error == Errors.NONE && commit.committedOffset() == -1 && mayHaveUnreadRecords(group, log);
-                return completedFuture(result.setCommittedOffset(
-                        startsAtBeginning ? VirtualOffsets.BEGINNING : commit.committedOffset()));
-            }
-            return context.site()
-                    .lookup()
-                    .findCommittedPosition(log, commit.committedOffset(), commit.committedLeaderEpoch())
-                    .thenApply(position ->
-                            result.setCommittedOffset(unclampPosition(group, log, commit.committedOffset(), position)));
+        private OffsetFetchResponsePartition acceptStart(TopicPartition partition, StartResolver.Start start) {
+            long position = start.position() == StartResolver.NO_POSITION && handover.hasRunElsewhere(body.groupId())
+                    ? VirtualOffsets.BEGINNING
+                    : start.position();
+            positions.putEntry(
+                    body.groupId(),
+                    partition,
+                    new SessionPositions.Entry(
+                            position,
+                            start.committedOffset(),
+                            VirtualOffsets.isSameEpoch(start.position(), start.localPosition())));
+            return new OffsetFetchResponsePartition()
+                    .setCommittedOffset(position)
+                    .setMetadata(start.metadata());
         }
 
-        /** Returns whether a group without a commit in {@code log} has already started, so that its reset policy could skip records. */
-        private boolean mayHaveUnreadRecords(GroupPositions.GroupView group, PartitionLog log) {
-            String localTopic = log.getPartition().topic();
-            List<String> origins = context.getNamespace()
-                    .listLocalTopics(requireNonNull(context.getNamespace().toVirtualTopic(localTopic)));
-            boolean isNewOrigin = !group.committedTopics().contains(localTopic)
-                    && origins.stream().anyMatch(group.committedTopics()::contains);
-            return group.ranElsewhere() || movedMember.isMemberOf(body.groupId()) || isNewOrigin;
+        private CompletableFuture<OffsetFetchResponseData> retryAttempt(TopicPartition partition, Throwable cause) {
+            if (context.site().getAgeMs() < deadlineMs) {
+                return context.awaitDelay(RETRY_DELAY_MS).thenCompose(elapsed -> startAttempt());
+            }
+            LookupFailures.reportFailure(context, partition + " of group '" + body.groupId() + "'", cause);
+            return completedFuture(createErrorResponse(Errors.COORDINATOR_LOAD_IN_PROGRESS));
         }
 
-        /** Returns the group's checkpoint if the committed offset is its clamped translation, and otherwise {@code position}. */
-        private long unclampPosition(
-                GroupPositions.GroupView group, PartitionLog log, long committedOffset, long position) {
-            TopicPartition local = log.getPartition().topicPartition();
-            ClampedPosition clamped = context.site().positions().findClampedPosition(body.groupId(), local);
-            if (!log.isValid()) {
-                throw new KafkaException("Its log changed during the lookup");
-            }
-            if (clamped != null && clamped.getValidity(committedOffset) == ClampedPosition.Validity.VALID) {
-                long unclamped = log.findPosition(committedOffset, clamped.unclamped());
-                // The copy can still receive records of an earlier incarnation that the group has not read.
-                return VirtualOffsets.getIncarnation(unclamped) == VirtualOffsets.getIncarnation(position)
-                        ? Math.max(position, unclamped)
-                        : position;
-            }
-            // The two arrive separately, and workers do not publish every unclamped value. Without it, records repeat.
-            if ((clamped != null || group.clampedPartitions().contains(local)) && attemptCount < MAX_ATTEMPT_COUNT) {
-                throw new KafkaException("Its unclamped position does not match its committed offset yet");
-            }
-            return position;
+        /** Version 1 has errors only per partition. */
+        private OffsetFetchResponseData createErrorResponse(Errors error) {
+            return createResponse(requestedPartitions, partition -> createError(error))
+                    .setErrorCode(error.code());
         }
+    }
+
+    private static OffsetFetchResponsePartition createError(Errors error) {
+        return new OffsetFetchResponsePartition()
+                .setCommittedOffset(StartResolver.NO_POSITION)
+                .setErrorCode(error.code());
     }
 
     private static OffsetFetchResponseData createResponse(

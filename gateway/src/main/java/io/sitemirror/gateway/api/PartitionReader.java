@@ -17,9 +17,12 @@ final class PartitionReader {
     private final CompletableFuture<LocalPosition> lookup;
     private @Nullable FetchCursor cursor;
     private boolean failed;
+    private boolean delivered;
     private long retryTimeNanos;
 
-    PartitionReader(SessionContext context, PartitionLog log, long position) {
+    /** {@code delivered} is {@link #hasDelivered} of the connection's previous reader of the partition. */
+    PartitionReader(SessionContext context, PartitionLog log, long position, boolean delivered) {
+        this.delivered = delivered;
         this.context = context;
         this.log = log;
         initialPosition = position;
@@ -73,5 +76,14 @@ final class PartitionReader {
     void markFailed() {
         failed = true;
         retryTimeNanos = System.nanoTime() + RETRY_DELAY_NANOS;
+    }
+
+    /** Returns whether a fetch of the partition has succeeded on this connection. */
+    boolean hasDelivered() {
+        return delivered;
+    }
+
+    void markDelivered() {
+        delivered = true;
     }
 }

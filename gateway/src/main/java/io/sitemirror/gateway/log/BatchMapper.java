@@ -19,7 +19,7 @@ final class BatchMapper {
 
     /**
      * Returns the batch's ranges in log order, and caches them. A single range covers the whole batch. A copy's markers
-     * and empty batches have none.
+     * and empty batches have none, nor do the batches that applications have written to it.
      *
      * @throws UnmappedRecordException if any record has no virtual offset
      */
@@ -29,9 +29,12 @@ final class BatchMapper {
             throw new UnmappedRecordException(log, baseOffset, false, "its batch does not have magic 2");
         }
         long count = RecordBatches.getEndOffset(batch) - baseOffset;
-        int epoch = batch.getInt(RecordBatches.LEADER_EPOCH_INDEX);
+        int epoch = RecordBatches.getLeaderEpoch(batch);
         List<OffsetRange> ranges;
-        if (!log.isCopy()) {
+        LocalPrefix prefix = log.getProvenance().getPrefix();
+        if (baseOffset < prefix.endOffset()) {
+            ranges = List.of(new OffsetRange(baseOffset, prefix.encodeOffset(baseOffset), count, epoch));
+        } else if (!log.isCopy()) {
             long lastOffset = baseOffset + count - 1;
             long virtualEnd = log.encodeOffset(lastOffset, log.getPartition().topicId(), epoch, lastOffset) + 1;
             ranges = List.of(new OffsetRange(baseOffset, virtualEnd - count, count, epoch));
@@ -68,14 +71,26 @@ final class BatchMapper {
             return List.of();
         }
         long producerId = RecordBatches.getProducerId(batch);
-        boolean plausible = producerId >= 0 && !RecordBatches.isTransactional(batch);
-        if (!plausible || !log.getProvenance().isSinkProducer(producerId)) {
-            throw new UnmappedRecordException(
-                    log, baseOffset, plausible, "its producer ID " + producerId + " is not known to be a worker's");
+        if (producerId < 0 || RecordBatches.isTransactional(batch)) {
+            return List.of();
         }
         verifyChecksum(log, batch);
         try {
-            return walkRecords(log, new RecordWalker(batch), baseOffset, epoch);
+            return switch (log.getProvenance().findWriter(producerId, baseOffset, RecordBatches.getEndOffset(batch))) {
+                case WORKER -> walkRecords(log, new RecordWalker(batch), baseOffset, epoch);
+                case APPLICATION -> List.of();
+                case UNKNOWN -> {
+                    RecordWalker records = new RecordWalker(batch);
+                    if (records.advance() && endsWithOriginHeader(records)) {
+                        throw new UnmappedRecordException(
+                                log,
+                                baseOffset,
+                                true,
+                                "its producer ID " + producerId + " is not known to be a worker's");
+                    }
+                    yield List.of();
+                }
+            };
         } catch (UnmappedRecordException e) {
             throw e;
         } catch (RuntimeException e) {
@@ -110,12 +125,16 @@ final class BatchMapper {
     }
 
     /** The origin header is a copied record's last bytes, so its key and value need not be parsed. */
+    private static boolean endsWithOriginHeader(RecordWalker record) {
+        int prefixIndex = record.getEndIndex() - COORDINATE_BYTES - HEADER_PREFIX.limit();
+        return prefixIndex >= record.getKeyIndex()
+                && record.getPayload().slice(prefixIndex, HEADER_PREFIX.limit()).equals(HEADER_PREFIX);
+    }
+
     private static long readVirtualOffset(PartitionLog log, RecordWalker record, long localOffset) {
         ByteBuffer payload = record.getPayload();
         int index = record.getEndIndex() - COORDINATE_BYTES;
-        int prefixIndex = index - HEADER_PREFIX.limit();
-        if (prefixIndex < record.getKeyIndex()
-                || !payload.slice(prefixIndex, HEADER_PREFIX.limit()).equals(HEADER_PREFIX)) {
+        if (!endsWithOriginHeader(record)) {
             throw new UnmappedRecordException(log, localOffset, false, "its last header is not " + OriginHeader.KEY);
         }
         Uuid topicId = new Uuid(payload.getLong(index), payload.getLong(index + 8));

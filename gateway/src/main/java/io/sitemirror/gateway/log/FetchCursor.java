@@ -42,7 +42,7 @@ public final class FetchCursor {
 
     /**
      * Converts the broker's answer to a fetch at {@link #getLocalOffset}, into {@code result}, and advances. The result ends before a record
-     * without a virtual offset, and omits a copy's markers and the batches below the position.
+     * without a virtual offset, and omits a copy's markers and foreign records, and the batches below the position.
      *
      * @throws UnmappedRecordException if no record precedes the one without a virtual offset
      */
@@ -114,9 +114,12 @@ public final class FetchCursor {
         private final List<AbortedTransaction> local;
 
         AbortedTransactions(@Nullable List<AbortedTransaction> transactions) {
-            local = transactions == null || transactions.isEmpty() || log.isCopy()
+            local = transactions == null || transactions.isEmpty()
                     ? List.of()
                     : transactions.stream()
+                            .filter(transaction -> !log.isCopy()
+                                    || transaction.firstOffset()
+                                            < log.getProvenance().getPrefix().endOffset())
                             .sorted(Comparator.comparingLong(AbortedTransaction::firstOffset))
                             .toList();
             converted = transactions == null ? null : new ArrayList<>();

@@ -1,5 +1,6 @@
 package io.sitemirror.gateway.log;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -18,4 +19,10 @@ public interface OffsetLookup {
      * @param localEpoch the leader epoch in the commit, or -1
      */
     CompletableFuture<Long> findCommittedPosition(PartitionLog log, long localOffset, int localEpoch);
+
+    /**
+     * Returns the position at the end of each lost tail and former topic that a copy holds, after {@code startOffset} and up
+     * to {@code endOffset}. A consumer can have passed their records at a site that lacks them.
+     */
+    CompletableFuture<List<Long>> listSegmentEnds(PartitionLog log, long startOffset, long endOffset);
 }

@@ -3,6 +3,7 @@ package io.sitemirror.gateway.log;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.gateway.numbering.VirtualOffsets;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.Uuid;
 
@@ -16,6 +17,7 @@ public final class PartitionLog {
     private final int leaderId;
     private final int leaderEpoch;
     private final AtomicInteger brokerRevision;
+    private final Supplier<Provenance> provenanceFactory;
     private final Provenance provenance;
     private final int initialRevision;
     private final RangeCache ranges = new RangeCache();
@@ -28,14 +30,15 @@ public final class PartitionLog {
             int leaderId,
             int leaderEpoch,
             AtomicInteger brokerRevision,
-            Provenance provenance) {
+            Supplier<Provenance> provenanceFactory) {
         this.partition = partition;
         this.copy = copy;
         this.leaderId = leaderId;
         this.leaderEpoch = leaderEpoch;
-        this.provenance = provenance;
+        this.provenanceFactory = provenanceFactory;
+        provenance = provenanceFactory.get();
         this.brokerRevision = brokerRevision;
-        initialRevision = brokerRevision.get() + provenance.getRevision();
+        initialRevision = brokerRevision.get();
     }
 
     public TopicIdPartition getPartition() {
@@ -61,7 +64,7 @@ public final class PartitionLog {
 
     /** Returns false once earlier conversions may be wrong. */
     public boolean isValid() {
-        return !invalidated && brokerRevision.get() + provenance.getRevision() == initialRevision;
+        return !invalidated && brokerRevision.get() == initialRevision && provenance.isValid();
     }
 
     public void invalidate() {
@@ -70,7 +73,7 @@ public final class PartitionLog {
 
     /** Returns a valid instance for the same leader epoch, which knows no offsets. */
     public PartitionLog createSuccessor() {
-        return new PartitionLog(partition, copy, leaderId, leaderEpoch, brokerRevision, provenance);
+        return new PartitionLog(partition, copy, leaderId, leaderEpoch, brokerRevision, provenanceFactory);
     }
 
     /** Returns the position of a checkpoint that follows {@code localOffset}, or -1 if its incarnation is unknown. */
@@ -94,7 +97,8 @@ public final class PartitionLog {
                     this,
                     localOffset,
                     true,
-                    "the workers have stored no incarnation for the topic ID " + originTopicId);
+                    "the workers have stored no history for the topic ID " + originTopicId + " and leader epoch "
+                            + originEpoch + "; the workers of its origin must run, in the gateway's version");
         }
         if (!VirtualOffsets.isEncodable(incarnation, originEpoch, originOffset)) {
             throw new UnmappedRecordException(

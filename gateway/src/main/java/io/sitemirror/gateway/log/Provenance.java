@@ -1,20 +1,64 @@
 package io.sitemirror.gateway.log;
 
+import io.sitemirror.client.OriginPosition;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
 
-/** What a site's workers have stored about the records of one local partition. Thread-safe. */
+/**
+ * What a site's workers know about the records of one {@link PartitionLog}. It knows nothing before its first refresh, and an
+ * unknown result makes it outdated. Thread-safe.
+ */
 public interface Provenance {
     int UNKNOWN_INCARNATION = -1;
+
+    /** Which knowledge a caller of {@link #refresh} needs. */
+    enum Currency {
+        /** Enough to continue from a known position. */
+        CURSOR,
+        /** Enough to number records anywhere in the log. */
+        SEARCH,
+        /** All that the workers know now. */
+        LATEST
+    }
+
+    /** Who wrote a non-transactional batch of a copy. */
+    enum Writer {
+        WORKER,
+        APPLICATION,
+        UNKNOWN
+    }
+
+    /** Asks the workers, unless the last answer suffices. */
+    CompletableFuture<Void> refresh(Currency currency);
+
+    /** Returns false once an earlier result may be wrong. */
+    boolean isValid();
+
+    /** Returns whether a result was unknown since the last refresh began. */
+    boolean isOutdated();
+
+    /** Makes the next refresh ask the workers. */
+    void markOutdated();
 
     /** Returns the incarnation of the record at {@code localOffset}, or {@link #UNKNOWN_INCARNATION} for now. */
     int findIncarnation(long localOffset, Uuid originTopicId, int originEpoch, long originOffset);
 
-    /** Increases whenever an earlier result of {@link #findIncarnation} may have changed. */
-    int getRevision();
+    /** Returns the incarnation that an origin's next record gets, if it has {@code leaderEpoch} and {@code offset}. */
+    int predictIncarnation(int leaderEpoch, long offset);
 
-    /** Returns whether the non-transactional batches of {@code producerId} are known to be copied by a worker. */
-    boolean isSinkProducer(long producerId);
+    /** Returns the writer of the batch from {@code baseOffset} up to {@code endOffset}. */
+    Writer findWriter(long producerId, long baseOffset, long endOffset);
 
     /** Notes a marker in the copy. Only workers write both markers and non-transactional batches. */
     void addMarkerProducer(long producerId);
+
+    LocalPrefix getPrefix();
+
+    /** Returns the offsets at which a copy continues after a lost tail or a former topic. */
+    List<Long> listSegmentStarts();
+
+    /** Returns the origin position after a copy's last record below {@code localOffset}, or null if that is not known. */
+    CompletableFuture<@Nullable OriginPosition> fetchPositionBefore(long localOffset);
 }

@@ -38,6 +38,10 @@ public final class RecordBatches {
         return batch.limit() >= HEADER_BYTES && batch.get(MAGIC_INDEX) == 2;
     }
 
+    public static int getLeaderEpoch(ByteBuffer batch) {
+        return batch.getInt(LEADER_EPOCH_INDEX);
+    }
+
     public static long getProducerId(ByteBuffer batch) {
         return batch.getLong(PRODUCER_ID_INDEX);
     }

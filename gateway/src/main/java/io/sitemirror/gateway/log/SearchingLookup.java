@@ -3,7 +3,9 @@ package io.sitemirror.gateway.log;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.sitemirror.gateway.numbering.VirtualOffsets;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.apache.kafka.common.KafkaException;
 
 /** An {@link OffsetLookup} that answers from recently fetched ranges, and otherwise searches the log. Thread-safe. */
@@ -20,13 +22,16 @@ public final class SearchingLookup implements OffsetLookup {
     public CompletableFuture<LocalPosition> findLocalPosition(PartitionLog log, long position) {
         OffsetRange known = log.getRanges().findByPosition(position);
         if (known != null) {
-            return completedFuture(new LocalPosition(
-                    LocalPosition.Kind.WITHIN, position - known.getShift(), known.localEpoch(), position));
+            LocalPosition result = new LocalPosition(
+                    LocalPosition.Kind.WITHIN, position - known.getShift(), known.localEpoch(), position);
+            // The records that were numbered earlier remain usable while no worker answers.
+            return log.getProvenance().refresh(Provenance.Currency.CURSOR).handle((unused, failure) -> result);
         }
-        return fetchBounds(log)
-                .thenCompose(bounds -> NeighborSearch.searchPosition(
-                                access, log, position, bounds.startOffset(), bounds.endOffset())
-                        .thenApply(neighbors -> locatePosition(log, position, bounds, neighbors)));
+        return runSearch(
+                log,
+                bounds -> NeighborSearch.searchPosition(access, log, position, bounds.startOffset(), bounds.endOffset())
+                        .thenApply(neighbors -> locatePosition(log, position, bounds, neighbors))
+                        .thenCompose(local -> confirmDeletion(log, position, local)));
     }
 
     @Override
@@ -34,7 +39,26 @@ public final class SearchingLookup implements OffsetLookup {
         OffsetRange known = log.getRanges().findByLocalOffsets(localOffset - 1, localOffset - 1);
         return known != null
                 ? completedFuture(localOffset + known.getShift())
-                : fetchBounds(log).thenCompose(bounds -> searchLocalOffset(log, localOffset, bounds));
+                : runSearch(log, bounds -> searchLocalOffset(log, localOffset, bounds));
+    }
+
+    @Override
+    public CompletableFuture<List<Long>> listSegmentEnds(PartitionLog log, long startOffset, long endOffset) {
+        if (!log.isCopy() || startOffset >= endOffset) {
+            return completedFuture(List.of());
+        }
+        return log.getProvenance()
+                .refresh(Provenance.Currency.LATEST)
+                .thenCompose(unused -> access.fetchStartOffset(log))
+                .thenCompose(logStartOffset -> {
+                    List<CompletableFuture<Long>> ends = log.getProvenance().listSegmentStarts().stream()
+                            .filter(offset -> offset > Math.max(startOffset, logStartOffset) && offset <= endOffset)
+                            .map(offset -> findPosition(log, offset))
+                            .toList();
+                    return CompletableFuture.allOf(ends.toArray(CompletableFuture[]::new))
+                            .thenApply(unused ->
+                                    ends.stream().map(CompletableFuture::join).toList());
+                });
     }
 
     @Override
@@ -46,15 +70,44 @@ public final class SearchingLookup implements OffsetLookup {
         CompletableFuture<Long> epochEnd = localEpoch < 0 || localEpoch == log.getLeaderEpoch()
                 ? completedFuture(Long.MAX_VALUE)
                 : access.fetchEpochEnd(log, localEpoch);
-        return epochEnd.thenCompose(endOffset -> fetchBounds(log).thenCompose(bounds -> {
+        return epochEnd.thenCompose(endOffset -> runSearch(log, bounds -> {
             long offset = Math.min(localOffset, Math.max(endOffset, bounds.startOffset()));
             // An offset that this log has not reached belongs to a deleted topic, so the group has read nothing of it.
             return searchLocalOffset(log, offset > bounds.endOffset() ? bounds.startOffset() : offset, bounds);
         }));
     }
 
-    private CompletableFuture<Bounds> fetchBounds(PartitionLog log) {
-        return access.fetchStartOffset(log).thenCombine(access.fetchHighWatermark(log), Bounds::new);
+    /** Repeats {@code search} once if it has met records that the workers' last answer did not cover. */
+    private <T> CompletableFuture<T> runSearch(PartitionLog log, Function<Bounds, CompletableFuture<T>> search) {
+        CompletableFuture<Bounds> bounds = prepareSearch(log);
+        CompletableFuture<T> first = bounds.thenCompose(search);
+        return first.handle((result, failure) -> !bounds.isCompletedExceptionally()
+                                && log.getProvenance().isOutdated()
+                        ? prepareSearch(log).thenCompose(search)
+                        : first)
+                .thenCompose(result -> result);
+    }
+
+    /** The workers are asked last, so that their answer covers the records within the bounds. */
+    private CompletableFuture<Bounds> prepareSearch(PartitionLog log) {
+        return access.fetchStartOffset(log)
+                .thenCombine(access.fetchHighWatermark(log), Bounds::new)
+                .thenCompose(bounds ->
+                        log.getProvenance().refresh(Provenance.Currency.SEARCH).thenApply(unused -> bounds));
+    }
+
+    /** The origin offsets between a position and a copy's first record can all be markers and aborted records. */
+    private static CompletableFuture<LocalPosition> confirmDeletion(
+            PartitionLog log, long position, LocalPosition local) {
+        if (local.kind() != LocalPosition.Kind.DELETED || !log.isCopy()) {
+            return completedFuture(local);
+        }
+        return log.getProvenance().fetchPositionBefore(local.offset()).thenApply(deletedEnd -> {
+            long endPosition = deletedEnd == null ? -1 : log.findPosition(local.offset() - 1, deletedEnd);
+            return endPosition < 0 || position < endPosition
+                    ? local
+                    : new LocalPosition(LocalPosition.Kind.WITHIN, local.offset(), local.localEpoch(), position);
+        });
     }
 
     private CompletableFuture<Long> searchLocalOffset(PartitionLog log, long localOffset, Bounds bounds) {
@@ -110,6 +163,11 @@ public final class SearchingLookup implements OffsetLookup {
                 ? previous.getLocalEnd()
                 : next != null && position == nextOffset ? next.localOffset() : bounds.startOffset();
         int epoch = previous != null ? previous.localEpoch() : next != null ? next.localEpoch() : log.getLeaderEpoch();
+        LocalPrefix prefix = log.getProvenance().getPrefix();
+        if (previous != null && previous.localOffset() < prefix.endOffset() && prefix.isAmbiguous(position)) {
+            throw new KafkaException("The position " + position + " from another site is among the adopted records of "
+                    + log + "; restart the consumer, which then gets its group's translated offset");
+        }
         if (position > nextOffset) {
             return neighbors.failure() == null && bounds.endOffset() > offset
                     ? new LocalPosition(
@@ -136,7 +194,7 @@ public final class SearchingLookup implements OffsetLookup {
 
     /** Returns the virtual offset of an origin's next record, unless its leader changes first. */
     private static long encodeOriginEnd(PartitionLog log, Bounds bounds) {
-        return log.encodeOffset(
-                bounds.endOffset(), log.getPartition().topicId(), log.getLeaderEpoch(), bounds.endOffset());
+        int incarnation = log.getProvenance().predictIncarnation(log.getLeaderEpoch(), bounds.endOffset());
+        return VirtualOffsets.encodeOffset(incarnation, log.getLeaderEpoch(), bounds.endOffset());
     }
 }

@@ -14,6 +14,7 @@ public final class UnmappedRecordException extends KafkaException {
     }
 
     static UnmappedRecordException createForDecrease(PartitionLog log, long localOffset) {
+        log.getProvenance().markOutdated();
         return new UnmappedRecordException(
                 log, localOffset, true, "its origin coordinates are below its predecessor's, in the same incarnation");
     }

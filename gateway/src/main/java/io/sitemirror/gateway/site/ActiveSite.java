@@ -1,38 +1,62 @@
 package io.sitemirror.gateway.site;
 
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
 import io.sitemirror.gateway.log.SearchingLookup;
 import io.sitemirror.gateway.numbering.Namespace;
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.kafka.KafkaClients;
-import io.sitemirror.worker.route.SiteSlots;
+import io.sitemirror.worker.link.netty.NettyTransport;
+import io.sitemirror.worker.proto.GatewayAnswer;
+import io.sitemirror.worker.proto.GatewayQuery;
+import io.sitemirror.worker.route.Route;
 import java.io.IOException;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.KafkaException;
 
 /** Owns the gateway's own connections to the brokers and workers of the site that serves a route. */
 public final class ActiveSite implements AutoCloseable {
+    /** Producers need no worker, so a site is served after this time without one. */
+    private static final long WORKER_TIMEOUT_MS = 1_000;
+
+    private final Route route;
+    private final GatewayMemory memory;
+    private final NettyTransport transport;
     private final BrokerAccess brokers;
-    private final List<TopicTail> tails;
-    private final WorkerPositions positions;
+    private final WorkerClient workers;
+    private final RestoreCheck restoreCheck;
     private final CompletableFuture<SiteContext> context;
 
-    /** Starts to load the site's state. {@code config} must have the secrets of {@code site}. */
-    public ActiveSite(MirrorConfig config, String site, SiteSlots slots) throws IOException {
-        KafkaClients clients = new KafkaClients(config.getSite(site).kafkaProperties());
-        Namespace namespace = new Namespace(slots, site);
-        positions = new WorkerPositions(config, site, clients);
-        StoredProvenances provenances = new StoredProvenances();
-        tails = StoredProvenances.TOPICS.stream()
-                .map(topic -> new TopicTail(clients, site, topic, provenances::applyRecord, () -> {}))
-                .toList();
-        brokers = new BrokerAccess(clients);
+    /** Starts to load the site's state. {@code config} must have the secrets of the route's active site. */
+    public ActiveSite(MirrorConfig config, Route route, GatewayMemory memory) throws IOException {
+        long startNanos = System.nanoTime();
+        this.route = route;
+        this.memory = memory;
+        String site = route.activeSite();
+        Namespace namespace = new Namespace(route.slots(), site);
+        transport = NettyTransport.startClient(site, config);
+        brokers = new BrokerAccess(new KafkaClients(config.getSite(site).kafkaProperties()));
+        workers = new WorkerClient(
+                transport, brokers.getScheduler(), site, config.getSite(site).workers());
+        WorkerProvenance.Source source = new WorkerProvenance.Source(
+                site, namespace.getLocalSlot(), memory.getWitness(), this::sendOriginQuery, workers);
+        ProvenanceFactory provenances = (partition, leaderEpoch) ->
+                new WorkerProvenance(source, partition, namespace.isCopy(partition.topic()), leaderEpoch);
+        restoreCheck = new RestoreCheck(brokers, provenances);
         MetadataPoller poller = new MetadataPoller(brokers, site);
-        PartitionDirectory partitions = new PartitionDirectory(
-                namespace,
-                partition -> provenances.getProvenance(partition, namespace.isCopy(partition.topic())),
-                poller::requestRefresh);
-        context = CompletableFuture.allOf(poller.start(partitions), TopicTail.awaitLoaded(tails), positions.getLoaded())
-                .thenApply(unused -> new SiteContext(namespace, partitions, new SearchingLookup(brokers), positions));
+        PartitionDirectory partitions = new PartitionDirectory(namespace, provenances, poller::requestRefresh);
+        context = CompletableFuture.allOf(
+                        poller.start(partitions),
+                        workers.getConnected().copy().completeOnTimeout(null, WORKER_TIMEOUT_MS, TimeUnit.MILLISECONDS))
+                .thenApply(unused -> new SiteContext(
+                        namespace,
+                        partitions,
+                        new SearchingLookup(brokers),
+                        workers,
+                        memory.getMembers(),
+                        new FetchStarts(),
+                        startNanos));
     }
 
     /** Completes when the site's state is loaded. */
@@ -43,8 +67,26 @@ public final class ActiveSite implements AutoCloseable {
     @Override
     public void close() {
         context.completeExceptionally(new IOException("The gateway has left this site"));
-        tails.forEach(TopicTail::close);
-        positions.close();
+        workers.close();
+        transport.close();
         brokers.close();
+    }
+
+    private CompletableFuture<GatewayAnswer> sendOriginQuery(GatewayQuery.Builder query) {
+        String site = route.activeSite();
+        if (memory.hasEvidenceAbout(site)) {
+            return workers.sendQuery(query);
+        }
+        return restoreCheck.isUninterrupted().thenCompose(uninterrupted -> {
+            if (uninterrupted) {
+                memory.markUnrestored(site);
+            }
+            return memory.hasEvidenceAbout(site)
+                    ? workers.sendQuery(query)
+                    : failedFuture(new KafkaException(
+                            ("No other site has answered since the gateway started, so %s may have been restored "
+                                            + "unnoticed. If it was not, run `sitemirror switch --route %s --to %s --force`")
+                                    .formatted(site, route.name(), site)));
+        });
     }
 }

@@ -5,64 +5,57 @@ import io.sitemirror.worker.history.HistoryEntry;
 import io.sitemirror.worker.history.OriginHistory;
 import java.util.HashMap;
 import java.util.IntSummaryStatistics;
+import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
 
-/** The incarnations of the records of one origin partition, from all history entries that a site has stored. Immutable. */
+/** The incarnations of the records of one origin partition. Immutable. */
 final class Incarnations {
-    static final Incarnations EMPTY = new Incarnations(Map.of(), HistoryEntry.NO_ID);
-
-    /** Beyond this, the entries that the workers have forgotten are dropped too. */
-    private static final int MAX_ENTRY_COUNT = 256;
-
-    private final Map<Long, HistoryEntry> entries;
+    private final Map<Long, HistoryEntry> entries = new HashMap<>();
     private final Map<Uuid, IntSummaryStatistics> incarnationsByTopicId;
-    private final long headId;
 
-    private Incarnations(Map<Long, HistoryEntry> entries, long headId) {
-        this.entries = entries;
-        this.headId = headId;
+    /** An entry of {@code history} gets the higher incarnation if {@code otherEntries} has it too. */
+    Incarnations(OriginHistory history, List<HistoryEntry> otherEntries) {
+        history.listEntries().forEach(entry -> entries.put(entry.id(), entry));
+        otherEntries.forEach(other ->
+                entries.computeIfPresent(other.id(), (id, entry) -> entry.raiseIncarnation(other.incarnation())));
         incarnationsByTopicId = entries.values().stream()
                 .collect(Collectors.groupingBy(
                         HistoryEntry::topicId, Collectors.summarizingInt(HistoryEntry::incarnation)));
     }
 
-    /** Returns these incarnations with the entries and the head of {@code history}. No entry's incarnation decreases. */
-    Incarnations addHistory(OriginHistory history) {
-        Map<Long, HistoryEntry> merged = new HashMap<>(entries.size() < MAX_ENTRY_COUNT ? entries : Map.of());
-        for (HistoryEntry entry : history.listEntries()) {
-            merged.put(
-                    entry.id(),
-                    entry.raiseIncarnation(
-                            entries.getOrDefault(entry.id(), entry).incarnation()));
-        }
-        return new Incarnations(merged, history.getHeadId());
+    /** Returns the lowest and highest incarnation of a topic, or null if no entry names it. */
+    @Nullable
+    IntSummaryStatistics findRange(Uuid topicId) {
+        return incarnationsByTopicId.get(topicId);
     }
 
-    /** Returns the last entry of the origin's current history. */
-    long getHeadId() {
-        return headId;
+    /** Returns whether a restore has given one topic ID several incarnations. */
+    boolean hasRestore() {
+        return incarnationsByTopicId.values().stream().anyMatch(range -> range.getMin() != range.getMax());
     }
 
-    boolean hasOnlyFirstIncarnation() {
-        return incarnationsByTopicId.values().stream().allMatch(incarnations -> incarnations.getMax() == 0);
+    /** Returns whether an entry of {@code earlier} has another incarnation here. */
+    boolean renumbers(Incarnations earlier) {
+        return earlier.entries.values().stream()
+                .anyMatch(entry -> entries.getOrDefault(entry.id(), entry).incarnation() != entry.incarnation());
     }
 
     /**
-     * Returns the incarnation of a record, or {@link Provenance#UNKNOWN_INCARNATION}. Without any entry it is 0.
+     * Returns the incarnation of a record, or {@link Provenance#UNKNOWN_INCARNATION}.
      *
-     * @param chainHeadId supplies the last known entry of the history that has the record. It is needed only after a
-     *     restore, which gives one topic ID several incarnations.
+     * @param chainHeadId supplies the last known entry of the history that has the record. It is needed only after a restore.
      */
     int findIncarnation(Uuid topicId, int leaderEpoch, long offset, LongSupplier chainHeadId) {
-        IntSummaryStatistics incarnations = incarnationsByTopicId.get(topicId);
-        if (incarnations == null) {
-            return entries.isEmpty() ? 0 : Provenance.UNKNOWN_INCARNATION;
+        IntSummaryStatistics range = incarnationsByTopicId.get(topicId);
+        if (range == null) {
+            return Provenance.UNKNOWN_INCARNATION;
         }
-        if (incarnations.getMin() == incarnations.getMax()) {
-            return incarnations.getMin();
+        if (range.getMin() == range.getMax()) {
+            return range.getMin();
         }
         HistoryEntry entry = entries.get(chainHeadId.getAsLong());
         if (entry == null || !entry.topicId().equals(topicId)) {
@@ -74,6 +67,6 @@ final class Incarnations {
             }
             entry = entries.get(entry.predecessorId());
         }
-        return incarnations.getMin();
+        return range.getMin();
     }
 }

@@ -1,7 +1,6 @@
 package io.sitemirror.gateway.site;
 
 import io.sitemirror.gateway.log.PartitionLog;
-import io.sitemirror.gateway.log.Provenance;
 import io.sitemirror.gateway.numbering.Namespace;
 import io.sitemirror.worker.config.HostPort;
 import java.util.HashMap;
@@ -11,7 +10,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
@@ -34,15 +32,13 @@ public final class PartitionDirectory implements Partitions {
 
     private final Map<Integer, AtomicInteger> brokerRevisions = new ConcurrentHashMap<>();
     private final Namespace namespace;
-    private final Function<TopicIdPartition, Provenance> provenances;
+    private final ProvenanceFactory provenances;
     private final Supplier<CompletableFuture<Void>> refresher;
     private volatile Snapshot snapshot = new Snapshot(Map.of(), Map.of(), Map.of(), Map.of(), Map.of());
 
     /** {@code refresher} implements {@link #refreshMetadata}, by arranging a call of {@link #applyMetadata}. */
     public PartitionDirectory(
-            Namespace namespace,
-            Function<TopicIdPartition, Provenance> provenances,
-            Supplier<CompletableFuture<Void>> refresher) {
+            Namespace namespace, ProvenanceFactory provenances, Supplier<CompletableFuture<Void>> refresher) {
         this.namespace = namespace;
         this.provenances = provenances;
         this.refresher = refresher;
@@ -148,6 +144,6 @@ public final class PartitionDirectory implements Partitions {
                 partition.leaderId(),
                 partition.leaderEpoch(),
                 getBrokerRevision(partition.leaderId()),
-                provenances.apply(local));
+                () -> provenances.createProvenance(local, partition.leaderEpoch()));
     }
 }

@@ -4,20 +4,12 @@ import static io.sitemirror.gateway.api.SimulatedSite.COPY_PARTITION;
 import static io.sitemirror.gateway.api.SimulatedSite.LOCAL_COPY;
 import static io.sitemirror.gateway.api.SimulatedSite.ORIGIN_PARTITION;
 import static io.sitemirror.gateway.api.SimulatedSite.callSession;
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
+import static io.sitemirror.gateway.testing.SimulatedLog.toPosition;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.sitemirror.client.ClampedPosition;
-import io.sitemirror.client.OriginPosition;
-import io.sitemirror.gateway.numbering.VirtualOffsets;
-import io.sitemirror.gateway.site.GroupPositions;
-import io.sitemirror.gateway.testing.SimulatedLog;
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.Set;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -41,7 +33,6 @@ import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
-import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartition;
@@ -108,7 +99,9 @@ class ClientSessionTest {
 
     @Test
     void fetchNamesTheLogThatItsOffsetWasFoundIn() throws Exception {
-        assertThat(fetchPartition(session, COPY_PARTITION, 104).records().sizeInBytes())
+        assertThat(fetchPartition(session, COPY_PARTITION, toPosition(104))
+                        .records()
+                        .sizeInBytes())
                 .isPositive();
         FetchTopic local = ((FetchRequestData) site.requests.get(site.requests.size() - 1))
                 .topics()
@@ -124,25 +117,39 @@ class ClientSessionTest {
     @EnumSource(names = {"FENCED_LEADER_EPOCH", "UNKNOWN_LEADER_EPOCH", "UNKNOWN_TOPIC_ID", "INCONSISTENT_TOPIC_ID"})
     void changedLogLooksLikeALeaderChange(Errors error) throws Exception {
         site.fetchError = error;
-        assertThat(fetchPartition(session, COPY_PARTITION, 104).errorCode())
+        assertThat(fetchPartition(session, COPY_PARTITION, toPosition(104)).errorCode())
                 .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
     }
 
     @Test
     void deletedRecordsAreOutOfRangeAlsoIfTheirOffsetsAreCached() throws Exception {
-        fetchPartition(session, COPY_PARTITION, 100);
+        fetchPartition(session, COPY_PARTITION, toPosition(100));
         site.copy.deleteRecords(6);
-        assertThat(fetchPartition(session, COPY_PARTITION, 102).records().sizeInBytes())
+        assertThat(fetchPartition(session, COPY_PARTITION, toPosition(102))
+                        .records()
+                        .sizeInBytes())
                 .isZero();
-        assertThat(fetchPartition(session, COPY_PARTITION, 102).errorCode())
+        assertThat(fetchPartition(session, COPY_PARTITION, toPosition(102)).errorCode())
                 .isEqualTo(Errors.OFFSET_OUT_OF_RANGE.code());
     }
 
     @Test
+    void resetOfAPositionFromElsewhereSkipsNoRetainedRecord() throws Exception {
+        site.origin.deleteRecords(6);
+        assertThat(fetchPartition(session, ORIGIN_PARTITION, toPosition(5)).errorCode())
+                .isEqualTo(Errors.OFFSET_OUT_OF_RANGE.code());
+        assertThat(listLatestOffset(ORIGIN_PARTITION)).isEqualTo(toPosition(6));
+        fetchPartition(session, ORIGIN_PARTITION, toPosition(6));
+        assertThat(listLatestOffset(ORIGIN_PARTITION)).isEqualTo(toPosition(10));
+    }
+
+    @Test
     void positionBeyondAnOriginIsNeitherFetchedNorCommitted() throws Exception {
-        assertThat(fetchPartition(session, ORIGIN_PARTITION, 500).records().sizeInBytes())
+        assertThat(fetchPartition(session, ORIGIN_PARTITION, toPosition(500))
+                        .records()
+                        .sizeInBytes())
                 .isZero();
-        assertThat(commitPosition(ORIGIN_PARTITION, 500)).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+        assertThat(commitPosition(ORIGIN_PARTITION, toPosition(500))).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
         assertThat(site.requests).allMatch(MetadataRequestData.class::isInstance);
     }
 
@@ -154,69 +161,10 @@ class ClientSessionTest {
         assertThat(fetchPartition(bootstrap, PLACEHOLDER, 0))
                 .returns((short) 0, PartitionData::errorCode)
                 .returns(0L, PartitionData::highWatermark);
-        assertThat(fetchPartition(bootstrap, COPY_PARTITION, 0).errorCode())
+        assertThat(fetchPartition(bootstrap, COPY_PARTITION, toPosition(0)).errorCode())
                 .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
         assertThat(commitPosition(PLACEHOLDER, 0)).isEqualTo(Errors.NONE);
         assertThat(fetchCommit(PLACEHOLDER).committedOffset()).isZero();
-    }
-
-    @Test
-    void groupThatRanElsewhereNeverUsesItsResetPolicy() throws Exception {
-        assertThat(fetchCommit(COPY_PARTITION).committedOffset()).isEqualTo(-1);
-        site.groupViews = () -> completedFuture(new GroupPositions.GroupView(true, Set.of(), Set.of(), Set.of()));
-        assertThat(fetchCommit(COPY_PARTITION).committedOffset()).isEqualTo(VirtualOffsets.BEGINNING);
-    }
-
-    @Test
-    void movedMemberNeverUsesItsResetPolicy() throws Exception {
-        callSession(
-                session,
-                new ConsumerGroupHeartbeatRequestData().setGroupId("billing").setMemberEpoch(4),
-                1);
-        assertThat(fetchCommit(COPY_PARTITION).committedOffset()).isEqualTo(VirtualOffsets.BEGINNING);
-    }
-
-    @Test
-    void newOriginOfACommittedTopicIsReadFromItsBeginning() throws Exception {
-        site.groupViews =
-                () -> completedFuture(new GroupPositions.GroupView(false, Set.of("orders"), Set.of(), Set.of()));
-        assertThat(fetchCommit(COPY_PARTITION).committedOffset()).isEqualTo(VirtualOffsets.BEGINNING);
-        assertThat(fetchCommit(ORIGIN_PARTITION).committedOffset()).isEqualTo(-1);
-    }
-
-    @Test
-    void offsetFetchWaitsForTheTranslation() throws Exception {
-        commitPosition(COPY_PARTITION, 108);
-        site.groupViews = () -> failedFuture(new IOException("The shard has no owner"));
-        assertThat(fetchCommit(COPY_PARTITION).errorCode()).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
-        site.groupViews = () -> {
-            site.groupViews = () -> {
-                site.commits.get(LOCAL_COPY).setCommittedOffset(2);
-                return completedFuture(new GroupPositions.GroupView(true, Set.of(), Set.of(), Set.of()));
-            };
-            return completedFuture(new GroupPositions.GroupView(true, Set.of(), Set.of(LOCAL_COPY), Set.of()));
-        };
-        assertThat(fetchCommit(COPY_PARTITION).committedOffset()).isEqualTo(102);
-    }
-
-    @Test
-    void clampedTranslationResumesAtItsCheckpointUntilARewind() throws Exception {
-        site.clampedPosition = new ClampedPosition(new OriginPosition(SimulatedLog.getTopicId(0), 0, 5_000), 10);
-        commitPosition(COPY_PARTITION, 5_000);
-        assertThat(site.commits.get(LOCAL_COPY))
-                .returns(10L, OffsetCommitRequestPartition::committedOffset)
-                .returns(0, OffsetCommitRequestPartition::committedLeaderEpoch);
-        assertThat(fetchCommit(COPY_PARTITION).committedOffset()).isEqualTo(5_000);
-
-        commitPosition(COPY_PARTITION, 4_000);
-        assertThat(site.commits.get(LOCAL_COPY).committedLeaderEpoch()).isEqualTo(-1);
-    }
-
-    @Test
-    void checkpointInALaterIncarnationPassesNoRecordOfTheCurrentOne() throws Exception {
-        commitPosition(COPY_PARTITION, 110);
-        site.clampedPosition = new ClampedPosition(new OriginPosition(SimulatedLog.getTopicId(1), 0, 5), 10);
-        assertThat(fetchCommit(COPY_PARTITION).committedOffset()).isEqualTo(110);
     }
 
     @Test
@@ -227,14 +175,14 @@ class ClientSessionTest {
         assertThat(metadata.topics()).singleElement().returns(denied, MetadataResponseTopic::errorCode);
         assertThat(fetchPartition(session, PLACEHOLDER, 0).errorCode()).isEqualTo(denied);
         assertThat(fetchCommit(PLACEHOLDER).errorCode()).isEqualTo(denied);
-        assertThat(commitPosition(COPY_PARTITION, 100).code()).isEqualTo(denied);
+        assertThat(commitPosition(COPY_PARTITION, toPosition(100)).code()).isEqualTo(denied);
         assertThat(site.copy.getReadCount()).isZero();
     }
 
     @Test
     void unauthenticatedClientGetsNoAnswerAndCausesNoLookup() {
         site.authenticated = false;
-        assertThatThrownBy(() -> fetchPartition(session, COPY_PARTITION, 100))
+        assertThatThrownBy(() -> fetchPartition(session, COPY_PARTITION, toPosition(100)))
                 .hasMessageContaining("before it completed SASL");
         assertThat(site.copy.getReadCount()).isZero();
     }
@@ -306,6 +254,11 @@ class ClientSessionTest {
     private static PartitionData fetchPartition(ClientSession client, int partition, long position) throws Exception {
         FetchResponseData response = callSession(client, SampleRequests.createFetch(partition, position), 12);
         return response.responses().get(0).partitions().get(0);
+    }
+
+    private long listLatestOffset(int partition) throws Exception {
+        ListOffsetsResponseData response = callSession(session, SampleRequests.createListOffsets(partition), 7);
+        return response.topics().get(0).partitions().get(0).offset();
     }
 
     private Errors commitPosition(int partition, long position) throws Exception {

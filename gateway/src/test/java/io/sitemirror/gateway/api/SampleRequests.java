@@ -1,5 +1,7 @@
 package io.sitemirror.gateway.api;
 
+import static io.sitemirror.gateway.testing.SimulatedLog.toPosition;
+
 import io.sitemirror.gateway.numbering.Namespace;
 import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor;
@@ -112,10 +114,10 @@ final class SampleRequests {
                         .setMetadata(encodeSubscription(List.of("orders"))));
         return List.of(
                 createProduce("orders", 1),
-                createFetch(0, 102),
+                createFetch(0, toPosition(102)),
                 createListOffsets(0),
                 createMetadata("orders"),
-                createCommit(0, 102),
+                createCommit(0, toPosition(102)),
                 createOffsetFetch(0),
                 new FindCoordinatorRequestData().setKey("billing"),
                 join,

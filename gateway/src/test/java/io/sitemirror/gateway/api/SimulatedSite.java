@@ -6,21 +6,27 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.util.concurrent.DefaultEventExecutor;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.sitemirror.client.ClampedPosition;
 import io.sitemirror.gateway.log.LogAccess;
 import io.sitemirror.gateway.log.PartitionLog;
 import io.sitemirror.gateway.log.SearchingLookup;
 import io.sitemirror.gateway.numbering.Namespace;
 import io.sitemirror.gateway.numbering.VirtualNodes;
-import io.sitemirror.gateway.site.GroupPositions;
+import io.sitemirror.gateway.site.FetchStarts;
+import io.sitemirror.gateway.site.MemberRegistry;
 import io.sitemirror.gateway.site.PartitionDirectory;
 import io.sitemirror.gateway.site.SiteContext;
+import io.sitemirror.gateway.site.Workers;
 import io.sitemirror.gateway.testing.SimulatedLog;
 import io.sitemirror.gateway.transport.BrokerChannel;
 import io.sitemirror.gateway.transport.Frame;
 import io.sitemirror.gateway.transport.Request;
 import io.sitemirror.worker.config.HostPort;
 import io.sitemirror.worker.http.Response;
+import io.sitemirror.worker.proto.GatewayAnswer;
+import io.sitemirror.worker.proto.GatewayQuery;
+import io.sitemirror.worker.proto.GroupStart;
+import io.sitemirror.worker.proto.GroupStartQuery;
+import io.sitemirror.worker.proto.PartitionStart;
 import io.sitemirror.worker.route.Route;
 import io.sitemirror.worker.route.SiteSlots;
 import java.nio.ByteBuffer;
@@ -36,8 +42,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ApiMessageType;
@@ -49,6 +55,7 @@ import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
@@ -76,11 +83,12 @@ import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.protocol.MessageUtil;
 import org.apache.kafka.common.requests.ApiVersionsResponse;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
 
 /** East, with one broker, one origin partition of {@code orders} and one copy of North's. All calls are on one thread. */
-final class SimulatedSite implements BrokerChannel, GroupPositions, LogAccess {
+final class SimulatedSite implements BrokerChannel, Workers, LogAccess {
     static final int BROKER_ID = 5;
     static final int COPY_PARTITION = 0;
     static final int ORIGIN_PARTITION = 1;
@@ -96,17 +104,26 @@ final class SimulatedSite implements BrokerChannel, GroupPositions, LogAccess {
     final Set<String> deniedTopics = new HashSet<>();
     final List<ApiMessage> requests = new ArrayList<>();
     final List<ByteBuf> responseBuffers = new ArrayList<>();
-    Supplier<CompletableFuture<GroupView>> groupViews =
-            () -> completedFuture(new GroupView(false, Set.of(), Set.of(), Set.of()));
-    ClampedPosition clampedPosition;
+    final MemberRegistry members = new MemberRegistry(() -> this.memberTimeNanos);
+    final FetchStarts fetchStarts = new FetchStarts();
+    final GroupStart.Builder group = GroupStart.newBuilder();
+
+    /** Changes the workers' answer about a partition, which by default is that the broker's offset is current. */
+    Consumer<PartitionStart.Builder> startEditor = start -> {};
+
+    /** The error of each request that names a member. */
+    Errors memberError = Errors.NONE;
+
+    Uuid copyTopicId = new Uuid(5, 5);
+    short maxCommitVersion = 10;
+    long memberTimeNanos;
+    long ageMs = 60_000;
     Errors fetchError = Errors.NONE;
     boolean authenticated = true;
 
     private final Namespace namespace = new Namespace(ROUTE.slots(), "east");
-    private final Map<String, Uuid> topicIds =
-            Map.of("orders", SimulatedLog.getTopicId(0), "north.orders", new Uuid(5, 5));
-    private final PartitionDirectory partitions =
-            new PartitionDirectory(namespace, partition -> getLog(partition.topic()), () -> completedFuture(null));
+    private final PartitionDirectory partitions = new PartitionDirectory(
+            namespace, (partition, leaderEpoch) -> getLog(partition.topic()), () -> completedFuture(null));
 
     SimulatedSite() {
         partitions.applyMetadata(describeTopics(new MetadataRequestData().setTopics(null)));
@@ -117,7 +134,14 @@ final class SimulatedSite implements BrokerChannel, GroupPositions, LogAccess {
     }
 
     ClientSession openSession(ListenerRole role, int brokerId) {
-        SiteContext site = new SiteContext(namespace, partitions, new SearchingLookup(this), this);
+        SiteContext site = new SiteContext(
+                namespace,
+                partitions,
+                new SearchingLookup(this),
+                this,
+                members,
+                fetchStarts,
+                System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(ageMs));
         AdvertisedNodes nodes = new AdvertisedNodes(new VirtualNodes(new HostPort("gateway", 9_000), 10));
         return new ClientSession(new SessionContext(ROUTE, site, role, nodes, brokerId, this), true);
     }
@@ -176,13 +200,23 @@ final class SimulatedSite implements BrokerChannel, GroupPositions, LogAccess {
     public void close() {}
 
     @Override
-    public CompletableFuture<GroupView> fetchGroup(String groupId) {
-        return groupViews.get();
+    public CompletableFuture<GatewayAnswer> sendQuery(GatewayQuery.Builder query) {
+        GroupStart.Builder result = group.clone();
+        for (GroupStartQuery.Topic topic : query.getGroup().getTopicsList()) {
+            OffsetCommitRequestPartition commit = commits.get(new TopicPartition(topic.getName(), 0));
+            startEditor.accept(
+                    result.addPartitionsBuilder().setCommittedOffset(commit == null ? -1 : commit.committedOffset()));
+        }
+        return completedFuture(GatewayAnswer.newBuilder().setGroup(result).build());
     }
 
-    @Override
-    public ClampedPosition findClampedPosition(String groupId, TopicPartition partition) {
-        return partition.equals(LOCAL_COPY) ? clampedPosition : null;
+    /** Sets the group's offset in the copy, as a translation does. */
+    void storeCopyOffset(long offset) {
+        commits.put(LOCAL_COPY, new OffsetCommitRequestPartition().setCommittedOffset(offset));
+    }
+
+    long getCopyOffset() {
+        return commits.get(LOCAL_COPY).committedOffset();
     }
 
     @Override
@@ -203,6 +237,10 @@ final class SimulatedSite implements BrokerChannel, GroupPositions, LogAccess {
     @Override
     public CompletableFuture<ByteBuffer> readBatches(PartitionLog log, long offset) {
         return getLog(log.getPartition().topic()).readBatches(log, offset);
+    }
+
+    private Map<String, Uuid> getTopicIds() {
+        return Map.of("orders", SimulatedLog.getTopicId(0), "north.orders", copyTopicId);
     }
 
     private SimulatedLog getLog(String topic) {
@@ -228,12 +266,18 @@ final class SimulatedSite implements BrokerChannel, GroupPositions, LogAccess {
             case CONSUMER_GROUP_HEARTBEAT ->
                 new ConsumerGroupHeartbeatResponseData().setErrorCode(Errors.GROUP_ID_NOT_FOUND.code());
             case INIT_PRODUCER_ID -> new InitProducerIdResponseData().setProducerId(9);
-            case API_VERSIONS ->
-                new ApiVersionsResponseData()
-                        .setApiKeys(ApiVersionsResponse.collectApis(
-                                ApiMessageType.ListenerType.BROKER, ApiKeys.clientApis(), false));
+            case HEARTBEAT -> new HeartbeatResponseData().setErrorCode(memberError.code());
+            case API_VERSIONS -> listVersions();
             default -> ApiMessageType.fromApiKey(request.apiKey()).newResponse();
         };
+    }
+
+    private ApiVersionsResponseData listVersions() {
+        ApiVersionsResponseData response = new ApiVersionsResponseData()
+                .setApiKeys(ApiVersionsResponse.collectApis(
+                        ApiMessageType.ListenerType.BROKER, ApiKeys.clientApis(), false));
+        response.apiKeys().find(ApiKeys.OFFSET_COMMIT.id).setMaxVersion(maxCommitVersion);
+        return response;
     }
 
     private MetadataResponseData describeTopics(MetadataRequestData request) {
@@ -244,13 +288,13 @@ final class SimulatedSite implements BrokerChannel, GroupPositions, LogAccess {
                         .setHost("broker")
                         .setPort(1));
         for (String name : request.topics() == null
-                ? topicIds.keySet()
+                ? getTopicIds().keySet()
                 : request.topics().stream().map(MetadataRequestTopic::name).toList()) {
             MetadataResponseTopic topic = new MetadataResponseTopic().setName(name);
             if (deniedTopics.contains(name)) {
                 topic.setErrorCode(Errors.TOPIC_AUTHORIZATION_FAILED.code());
-            } else if (topicIds.containsKey(name)) {
-                topic.setTopicId(topicIds.get(name))
+            } else if (getTopicIds().containsKey(name)) {
+                topic.setTopicId(getTopicIds().get(name))
                         .partitions()
                         .add(new MetadataResponsePartition()
                                 .setLeaderId(BROKER_ID)
@@ -266,7 +310,7 @@ final class SimulatedSite implements BrokerChannel, GroupPositions, LogAccess {
     private FetchResponseData fetchRecords(FetchRequestData request) {
         FetchResponseData response = new FetchResponseData();
         for (FetchTopic topic : request.topics()) {
-            SimulatedLog log = topic.topicId().equals(topicIds.get("orders")) ? origin : copy;
+            SimulatedLog log = topic.topicId().equals(getTopicIds().get("orders")) ? origin : copy;
             PartitionData result = fetchError == Errors.NONE
                     ? log.fetchPartition(topic.partitions().get(0).fetchOffset())
                     : new PartitionData().setErrorCode(fetchError.code());
@@ -284,18 +328,34 @@ final class SimulatedSite implements BrokerChannel, GroupPositions, LogAccess {
                         .map(topic -> new ListOffsetsTopicResponse()
                                 .setName(topic.name())
                                 .setPartitions(List.of(new ListOffsetsPartitionResponse()
-                                        .setOffset(getLog(topic.name()).getEndOffset()))))
+                                        .setOffset(
+                                                topic.partitions().get(0).timestamp()
+                                                                == ListOffsetsRequest.EARLIEST_TIMESTAMP
+                                                        ? getLog(topic.name())
+                                                                .fetchStartOffset(null)
+                                                                .join()
+                                                        : getLog(topic.name()).getEndOffset()))))
                         .toList());
     }
 
     private OffsetCommitResponseData commitOffsets(OffsetCommitRequestData request) {
         OffsetCommitResponseData response = new OffsetCommitResponseData();
         for (OffsetCommitRequestTopic topic : request.topics()) {
-            commits.put(new TopicPartition(topic.name(), 0), topic.partitions().get(0));
+            String name = getTopicIds().keySet().stream()
+                    .filter(candidate -> candidate.equals(topic.name())
+                            || getTopicIds().get(candidate).equals(topic.topicId()))
+                    .findFirst()
+                    .orElse(null);
+            Errors groupError = request.memberId().isEmpty() ? Errors.NONE : memberError;
+            Errors error = name == null ? Errors.UNKNOWN_TOPIC_ID : groupError;
+            if (error == Errors.NONE) {
+                commits.put(new TopicPartition(name, 0), topic.partitions().get(0));
+            }
             response.topics()
                     .add(new OffsetCommitResponseTopic()
                             .setName(topic.name())
-                            .setPartitions(List.of(new OffsetCommitResponsePartition())));
+                            .setTopicId(topic.topicId())
+                            .setPartitions(List.of(new OffsetCommitResponsePartition().setErrorCode(error.code()))));
         }
         return response;
     }

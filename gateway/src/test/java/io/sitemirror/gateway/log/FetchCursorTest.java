@@ -1,5 +1,6 @@
 package io.sitemirror.gateway.log;
 
+import static io.sitemirror.gateway.testing.SimulatedLog.toPosition;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,8 +21,6 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class FetchCursorTest {
     @Property(tries = 300)
@@ -46,11 +45,11 @@ class FetchCursorTest {
     @Test
     void positionBeyondTheCopyWaitsForItsRecord() {
         SimulatedLog simulated = new SimulatedLog(true);
-        FetchCursor cursor = openCursor(simulated, 13);
+        FetchCursor cursor = openCursor(simulated, toPosition(13));
         simulated.appendCopies(0, 0, 10);
         assertThat(fetchOffsets(simulated, cursor)).isEmpty();
         simulated.appendCopies(0, 10, 5);
-        assertThat(fetchOffsets(simulated, cursor)).containsExactly(13L, 14L);
+        assertThat(fetchOffsets(simulated, cursor)).containsExactly(toPosition(13), toPosition(14));
     }
 
     @Test
@@ -66,7 +65,7 @@ class FetchCursorTest {
         cursor.rewritePartition(local, result);
         assertThat(((MemoryRecords) result.records()).buffer().array())
                 .isSameAs(((MemoryRecords) local.records()).buffer().array());
-        assertThat(result.highWatermark()).isEqualTo(112);
+        assertThat(result.highWatermark()).isEqualTo(toPosition(112));
     }
 
     @Test
@@ -76,20 +75,32 @@ class FetchCursorTest {
         FetchCursor cursor = openCursor(simulated, 0);
         simulated.appendCopies(0, 0, 3);
         simulated.appendCopies(0, 1, 5);
-        assertThat(fetchOffsets(simulated, cursor)).containsExactly(0L, 1L, 2L);
+        assertThat(fetchOffsets(simulated, cursor)).containsExactly(toPosition(0), toPosition(1), toPosition(2));
         assertThatThrownBy(() -> fetchOffsets(simulated, cursor))
                 .hasMessageContaining("Offset 3 of north.orders-0")
                 .hasMessageContaining("below");
     }
 
-    @ParameterizedTest
-    @ValueSource(longs = {-1, 99})
-    void stopsAtAForwardedHeader(long producerId) {
+    @Test
+    void stopsAtAHeaderWhoseWriterIsUnknown() {
         SimulatedLog simulated = new SimulatedLog(true);
         FetchCursor cursor = openCursor(simulated, 0);
         simulated.appendCopies(
-                CompressionType.NONE, producerId, List.of(new OriginHeader(SimulatedLog.getTopicId(0), 0, 5_000)));
-        assertThatThrownBy(() -> fetchOffsets(simulated, cursor)).hasMessageContaining("producer ID " + producerId);
+                CompressionType.NONE, 99, List.of(new OriginHeader(SimulatedLog.getTopicId(0), 0, 5_000)));
+        assertThatThrownBy(() -> fetchOffsets(simulated, cursor)).hasMessageContaining("producer ID 99");
+    }
+
+    @Test
+    void omitsRecordsThatNoWorkerCanHaveWritten() {
+        SimulatedLog simulated = new SimulatedLog(true);
+        simulated.setReadBytes(10_000);
+        FetchCursor cursor = openCursor(simulated, 0);
+        simulated.appendCopies(0, 0, 1);
+        simulated.appendCopies(
+                CompressionType.NONE, -1, List.of(new OriginHeader(SimulatedLog.getTopicId(0), 0, 5_000)));
+        simulated.appendRecords(2, 99);
+        simulated.appendCopies(0, 1, 1);
+        assertThat(fetchOffsets(simulated, cursor)).containsExactly(toPosition(0), toPosition(1));
     }
 
     @Test
@@ -98,7 +109,7 @@ class FetchCursorTest {
         FetchCursor cursor = openCursor(simulated, 0);
         simulated.appendMarker(99);
         simulated.appendCopies(CompressionType.NONE, 99, List.of(new OriginHeader(SimulatedLog.getTopicId(0), 0, 5)));
-        assertThat(fetchOffsets(simulated, cursor)).containsExactly(5L);
+        assertThat(fetchOffsets(simulated, cursor)).containsExactly(toPosition(5));
     }
 
     @Test
@@ -107,7 +118,7 @@ class FetchCursorTest {
         FetchCursor cursor = openCursor(simulated, 0);
         simulated.appendCopies(
                 CompressionType.NONE, SimulatedLog.SINK_PRODUCER_ID, List.of(new OriginHeader(new Uuid(2, 0), 0, 0)));
-        assertThatThrownBy(() -> fetchOffsets(simulated, cursor)).hasMessageContaining("no incarnation");
+        assertThatThrownBy(() -> fetchOffsets(simulated, cursor)).hasMessageContaining("no history");
     }
 
     @Property(tries = 300)
@@ -142,9 +153,11 @@ class FetchCursorTest {
                 .setAbortedTransactions(
                         List.of(createTransaction(2, 8), createTransaction(3, 12), createTransaction(1, 0)));
         PartitionData result = new PartitionData();
-        openCursor(simulated, 4).rewritePartition(local, result);
+        openCursor(simulated, toPosition(4)).rewritePartition(local, result);
         assertThat(result.abortedTransactions())
-                .containsExactly(createTransaction(1, 4), createTransaction(2, VirtualOffsets.encodeOffset(0, 1, 8)));
+                .containsExactly(
+                        createTransaction(1, toPosition(4)),
+                        createTransaction(2, VirtualOffsets.encodeOffset(0, 1, 8)));
     }
 
     private static AbortedTransaction createTransaction(long producerId, long firstOffset) {

@@ -1,5 +1,6 @@
 package io.sitemirror.gateway.log;
 
+import static io.sitemirror.gateway.testing.SimulatedLog.toPosition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginHeader;
@@ -39,7 +40,7 @@ class SearchingLookupTest {
         assertThat(new SearchingLookup(simulated)
                         .findPosition(simulated.openLog(), 10)
                         .join())
-                .isEqualTo(10);
+                .isEqualTo(toPosition(10));
     }
 
     @Test
@@ -47,9 +48,9 @@ class SearchingLookupTest {
         SimulatedLog simulated = new SimulatedLog(true);
         simulated.appendCopies(0, 100, 10);
         simulated.appendMarker(SimulatedLog.SINK_PRODUCER_ID);
-        assertThat(findLocalPosition(simulated, 110).kind()).isEqualTo(LocalPosition.Kind.WITHIN);
-        assertThat(findLocalPosition(simulated, 111))
-                .isEqualTo(new LocalPosition(LocalPosition.Kind.BEYOND, 11, 0, 110));
+        assertThat(findLocalPosition(simulated, toPosition(110)).kind()).isEqualTo(LocalPosition.Kind.WITHIN);
+        assertThat(findLocalPosition(simulated, toPosition(111)))
+                .isEqualTo(new LocalPosition(LocalPosition.Kind.BEYOND, 11, 0, toPosition(110)));
     }
 
     @Test
@@ -57,10 +58,10 @@ class SearchingLookupTest {
         SimulatedLog simulated = new SimulatedLog(true);
         simulated.appendCopies(0, 100, 10);
         simulated.appendCopies(4, 110, 10);
-        assertThat(findLocalPosition(simulated, 50).kind()).isEqualTo(LocalPosition.Kind.WITHIN);
+        assertThat(findLocalPosition(simulated, toPosition(50)).kind()).isEqualTo(LocalPosition.Kind.WITHIN);
         simulated.deleteRecords(10);
-        assertThat(findLocalPosition(simulated, 109).kind()).isEqualTo(LocalPosition.Kind.DELETED);
-        assertThat(findLocalPosition(simulated, 110).kind()).isEqualTo(LocalPosition.Kind.WITHIN);
+        assertThat(findLocalPosition(simulated, toPosition(109)).kind()).isEqualTo(LocalPosition.Kind.DELETED);
+        assertThat(findLocalPosition(simulated, toPosition(110)).kind()).isEqualTo(LocalPosition.Kind.WITHIN);
         assertThat(findLocalPosition(simulated, VirtualOffsets.BEGINNING).kind())
                 .isEqualTo(LocalPosition.Kind.WITHIN);
         long committed = new SearchingLookup(simulated)
@@ -80,7 +81,7 @@ class SearchingLookupTest {
         assertThat(new SearchingLookup(simulated)
                         .findCommittedPosition(simulated.openLog(), 15, 0)
                         .join())
-                .isEqualTo(10);
+                .isEqualTo(toPosition(10));
     }
 
     @Test
@@ -89,9 +90,9 @@ class SearchingLookupTest {
         simulated.appendRecords(10);
         OffsetLookup lookup = new SearchingLookup(simulated);
         assertThat(lookup.findCommittedPosition(simulated.openLog(), 500, 0).join())
-                .isZero();
+                .isEqualTo(toPosition(0));
         assertThat(lookup.findCommittedPosition(simulated.openLog(), 5, 3).join())
-                .isZero();
+                .isEqualTo(toPosition(0));
     }
 
     @Test
@@ -117,8 +118,8 @@ class SearchingLookupTest {
         assertThat(new SearchingLookup(simulated)
                         .findPosition(simulated.openLog(), 11)
                         .join())
-                .isEqualTo(10);
-        assertThat(findLocalPosition(simulated, 20).offset()).isEqualTo(10);
+                .isEqualTo(toPosition(10));
+        assertThat(findLocalPosition(simulated, toPosition(20)).offset()).isEqualTo(10);
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.sitemirror.gateway.numbering;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sitemirror.worker.config.RouteConfig;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
@@ -15,10 +16,18 @@ class VirtualOffsetsTest {
 
     @Test
     void keepsTheNumbersThatApplicationsHaveStored() {
-        assertThat(VirtualOffsets.encodeOffset(0, 0, 42)).isEqualTo(42);
-        assertThat(VirtualOffsets.encodeOffset(0, -1, 42)).isEqualTo(42);
-        assertThat(VirtualOffsets.encodeOffset(0, 3, 42)).isEqualTo(3_221_225_514L);
-        assertThat(VirtualOffsets.encodeOffset(2, 3, 42)).isEqualTo(562_953_174_646_826L);
+        assertThat(VirtualOffsets.encodeOffset(0, 0, 42)).isEqualTo(281_474_976_710_698L);
+        assertThat(VirtualOffsets.encodeOffset(0, -1, 42)).isEqualTo(281_474_976_710_698L);
+        assertThat(VirtualOffsets.encodeOffset(0, 3, 42)).isEqualTo(281_478_197_936_170L);
+        assertThat(VirtualOffsets.encodeOffset(2, 3, 42)).isEqualTo(844_428_151_357_482L);
+        assertThat(VirtualOffsets.encodeLocalOffset(2, 42)).isEqualTo(13_194_139_533_354L);
+    }
+
+    @Test
+    void localOffsetsOfEverySitePrecedeAllOthers() {
+        long last = VirtualOffsets.encodeLocalOffset(RouteConfig.MAX_SLOT_COUNT - 1, VirtualOffsets.MAX_LOCAL_OFFSET);
+        assertThat(last).isLessThan(VirtualOffsets.encodeOffset(0, 0, 0));
+        assertThat(VirtualOffsets.getIncarnation(last)).isEqualTo(-1);
     }
 
     @Property
@@ -33,7 +42,7 @@ class VirtualOffsetsTest {
 
     @Property
     void nextIncarnationStartsAfterEveryPosition(
-            @ForAll @IntRange(max = 32_766) int incarnation,
+            @ForAll @IntRange(max = 32_765) int incarnation,
             @ForAll @IntRange(max = MAX_EPOCH) int epoch,
             @ForAll @LongRange(max = MAX_OFFSET) long offset) {
         long position = VirtualOffsets.encodeOffset(incarnation, epoch, offset) + 1;
@@ -64,7 +73,7 @@ class VirtualOffsetsTest {
         assertThat(VirtualOffsets.isEncodable(0, 1 << 18, 0)).isFalse();
         assertThat(VirtualOffsets.isEncodable(0, Integer.MAX_VALUE, 0)).isFalse();
         assertThat(VirtualOffsets.isEncodable(0, 0, (1L << 48) - 1)).isFalse();
-        assertThat(VirtualOffsets.isEncodable(32_768, 0, 0)).isFalse();
+        assertThat(VirtualOffsets.isEncodable(32_767, 0, 0)).isFalse();
         assertThatThrownBy(() -> VirtualOffsets.encodeOffset(0, 0, -1)).hasMessageContaining("offset=-1");
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sitemirror.gateway.log.Provenance;
 import io.sitemirror.worker.history.HistoryEntry;
 import io.sitemirror.worker.history.OriginHistory;
+import java.util.List;
 import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.Test;
 
@@ -16,17 +17,16 @@ class IncarnationsTest {
 
     @Test
     void recreatedTopicWaitsForItsNumber() {
-        Incarnations before = Incarnations.EMPTY.addHistory(LOST);
-        Incarnations after = before.addHistory(LOST.startEpoch(3, NEW_TOPIC_ID, 0, 0, HistoryEntry.NO_ID));
-        assertThat(before.findIncarnation(NEW_TOPIC_ID, 0, 0, before::getHeadId))
-                .isEqualTo(Provenance.UNKNOWN_INCARNATION);
-        assertThat(after.findIncarnation(NEW_TOPIC_ID, 0, 0, after::getHeadId)).isEqualTo(1);
-        assertThat(after.findIncarnation(TOPIC_ID, 1, 150, after::getHeadId)).isZero();
+        Incarnations before = new Incarnations(LOST, List.of());
+        Incarnations after = new Incarnations(LOST.startEpoch(3, NEW_TOPIC_ID, 0, 0, HistoryEntry.NO_ID), List.of());
+        assertThat(before.findIncarnation(NEW_TOPIC_ID, 0, 0, () -> 2)).isEqualTo(Provenance.UNKNOWN_INCARNATION);
+        assertThat(after.findIncarnation(NEW_TOPIC_ID, 0, 0, () -> 3)).isEqualTo(1);
+        assertThat(after.findIncarnation(TOPIC_ID, 1, 150, () -> 3)).isZero();
     }
 
     @Test
     void chainSeparatesTheRecordsOfARestoreFromThoseThatTheyReplace() {
-        Incarnations incarnations = Incarnations.EMPTY.addHistory(LOST.startEpoch(3, TOPIC_ID, 1, 100, 1));
+        Incarnations incarnations = new Incarnations(LOST.startEpoch(3, TOPIC_ID, 1, 100, 1), List.of());
         assertThat(incarnations.findIncarnation(TOPIC_ID, 1, 150, () -> 2)).isZero();
         assertThat(incarnations.findIncarnation(TOPIC_ID, 1, 150, () -> 3)).isEqualTo(1);
         assertThat(incarnations.findIncarnation(TOPIC_ID, 2, 200, () -> 3)).isEqualTo(1);
@@ -36,11 +36,10 @@ class IncarnationsTest {
     }
 
     @Test
-    void earlierRecordDoesNotLowerANumber() {
-        Incarnations incarnations = Incarnations.EMPTY
-                .addHistory(LOST.startEpoch(3, TOPIC_ID, 1, 100, 1))
-                .addHistory(BACKUP.startEpoch(3, TOPIC_ID, 1, 100, 1));
-        assertThat(incarnations.findIncarnation(TOPIC_ID, 1, 150, incarnations::getHeadId))
-                .isEqualTo(1);
+    void takesTheHigherNumberOfAnotherSite() {
+        Incarnations incarnations = new Incarnations(
+                LOST.addEntries(BACKUP.startEpoch(3, TOPIC_ID, 1, 100, 1).chain(), 3),
+                LOST.startEpoch(3, TOPIC_ID, 1, 100, 1).chain());
+        assertThat(incarnations.findIncarnation(TOPIC_ID, 1, 150, () -> 3)).isEqualTo(1);
     }
 }

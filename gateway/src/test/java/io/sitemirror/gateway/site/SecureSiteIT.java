@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.sitemirror.client.ClampedPosition;
 import io.sitemirror.gateway.BrokerSecurity;
 import io.sitemirror.gateway.ListenerOptions;
 import io.sitemirror.gateway.Listeners;
@@ -17,7 +16,13 @@ import io.sitemirror.gateway.testing.RawClient;
 import io.sitemirror.gateway.testing.TlsProperties;
 import io.sitemirror.gateway.transport.Limits;
 import io.sitemirror.worker.config.HostPort;
+import io.sitemirror.worker.history.HistoryCodec;
+import io.sitemirror.worker.history.HistoryEntry;
+import io.sitemirror.worker.history.OriginHistory;
 import io.sitemirror.worker.kafka.KafkaClients;
+import io.sitemirror.worker.kafka.TopicIds;
+import io.sitemirror.worker.proto.GatewayAnswer;
+import io.sitemirror.worker.proto.GatewayQuery;
 import io.sitemirror.worker.route.Route;
 import io.sitemirror.worker.route.SiteSlots;
 import java.net.Socket;
@@ -231,21 +236,25 @@ class SecureSiteIT {
         Namespace namespace = new Namespace(ROUTE.slots(), ROUTE.activeSite());
         brokers = new BrokerAccess(new KafkaClients(siteProperties));
         MetadataPoller poller = new MetadataPoller(brokers, ROUTE.activeSite());
-        StoredProvenances provenances = new StoredProvenances();
+        WorkerProvenance.Source source = new WorkerProvenance.Source(
+                ROUTE.activeSite(),
+                0,
+                new HistoryWitness(Set.of()),
+                SecureSiteIT::answerQuery,
+                SecureSiteIT::answerQuery);
         PartitionDirectory partitions = new PartitionDirectory(
-                namespace, partition -> provenances.getProvenance(partition, false), poller::requestRefresh);
+                namespace,
+                (partition, leaderEpoch) -> new WorkerProvenance(source, partition, false, leaderEpoch),
+                poller::requestRefresh);
         poller.start(partitions).get();
-        site = new SiteContext(namespace, partitions, new SearchingLookup(brokers), new GroupPositions() {
-            @Override
-            public CompletableFuture<GroupView> fetchGroup(String groupId) {
-                return completedFuture(new GroupView(false, Set.of(), Set.of(), Set.of()));
-            }
-
-            @Override
-            public ClampedPosition findClampedPosition(String groupId, TopicPartition partition) {
-                return null;
-            }
-        });
+        site = new SiteContext(
+                namespace,
+                partitions,
+                new SearchingLookup(brokers),
+                SecureSiteIT::answerQuery,
+                new MemberRegistry(System::nanoTime),
+                new FetchStarts(),
+                System.nanoTime());
         consumerPort = FreePorts.findRange(2 * LISTENER_PORT_COUNT);
         listeners = new Listeners(
                 List.of(
@@ -254,6 +263,24 @@ class SecureSiteIT {
                 1,
                 Limits.DEFAULT);
         listeners.serveRoute(ROUTE, completedFuture(site), BrokerSecurity.fromProperties(siteProperties));
+    }
+
+    /** Answers as the workers of a site whose topics have one history, and whose groups have run nowhere else. */
+    private static CompletableFuture<GatewayAnswer> answerQuery(GatewayQuery.Builder query) {
+        GatewayAnswer.Builder answer = GatewayAnswer.newBuilder();
+        if (query.hasLog()) {
+            answer.getLogBuilder()
+                    .setHistory(HistoryCodec.encodeHistory(OriginHistory.EMPTY.startEpoch(
+                            1, TopicIds.fromProto(query.getLog().getTopicId()), 0, 0, HistoryEntry.NO_ID)));
+        }
+        query.getGroup()
+                .getTopicsList()
+                .forEach(topic -> topic.getPartitionsList()
+                        .forEach(index -> answer.getGroupBuilder()
+                                .addPartitionsBuilder()
+                                .setLocal(true)
+                                .setCommittedOffset(-1)));
+        return completedFuture(answer.build());
     }
 
     private static ListenerOptions createListener(ListenerRole role, int port) {

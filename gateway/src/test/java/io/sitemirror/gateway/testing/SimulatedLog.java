@@ -4,6 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginHeader;
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.gateway.log.LocalPrefix;
 import io.sitemirror.gateway.log.LogAccess;
 import io.sitemirror.gateway.log.PartitionLog;
 import io.sitemirror.gateway.log.Provenance;
@@ -15,6 +17,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.Uuid;
@@ -44,6 +47,7 @@ public final class SimulatedLog implements LogAccess, Provenance {
     private final List<Batch> batches = new ArrayList<>();
     private final List<Entry> entries = new ArrayList<>();
     private final Set<Long> sinkProducerIds = new HashSet<>(Set.of(SINK_PRODUCER_ID));
+    private final List<Long> segmentStarts = new ArrayList<>();
     private final boolean copy;
     private long startOffset;
     private long endOffset;
@@ -60,15 +64,24 @@ public final class SimulatedLog implements LogAccess, Provenance {
         return new Uuid(1, incarnation);
     }
 
+    /** Returns the virtual offset of a record in the first incarnation and leader epoch. */
+    public static long toPosition(long originOffset) {
+        return VirtualOffsets.encodeOffset(0, 0, originOffset);
+    }
+
     /** Returns a log of the current leader epoch, with nothing cached. */
     public PartitionLog openLog() {
+        return openLog(() -> this);
+    }
+
+    public PartitionLog openLog(Supplier<Provenance> provenances) {
         return new PartitionLog(
                 new TopicIdPartition(getTopicId(0), 0, copy ? "north.orders" : "orders"),
                 copy,
                 0,
                 leaderEpoch,
                 new AtomicInteger(),
-                this);
+                provenances);
     }
 
     /** Returns the records from the log start on. */
@@ -104,9 +117,18 @@ public final class SimulatedLog implements LogAccess, Provenance {
         entries.removeIf(entry -> entry.localOffset() >= endOffset);
     }
 
-    /** Appends a batch to an origin. */
+    /** Marks the end of a lost tail or a former topic in a copy. */
+    public void startSegment() {
+        segmentStarts.add(endOffset);
+    }
+
+    /** Appends a batch without origin headers, as an origin or an adopted topic has. */
     public void appendRecords(int count) {
-        MemoryRecordsBuilder builder = createBuilder(CompressionType.NONE, -1);
+        appendRecords(count, -1);
+    }
+
+    public void appendRecords(int count, long producerId) {
+        MemoryRecordsBuilder builder = createBuilder(CompressionType.NONE, producerId);
         for (long offset = endOffset; offset < endOffset + count; offset++) {
             addRecord(builder, offset, VirtualOffsets.encodeOffset(0, leaderEpoch, offset), new Header[0]);
         }
@@ -215,13 +237,46 @@ public final class SimulatedLog implements LogAccess, Provenance {
     }
 
     @Override
-    public int getRevision() {
+    public CompletableFuture<Void> refresh(Currency currency) {
+        return completedFuture(null);
+    }
+
+    @Override
+    public boolean isValid() {
+        return true;
+    }
+
+    @Override
+    public boolean isOutdated() {
+        return false;
+    }
+
+    @Override
+    public void markOutdated() {}
+
+    @Override
+    public int predictIncarnation(int epoch, long offset) {
         return 0;
     }
 
     @Override
-    public boolean isSinkProducer(long producerId) {
-        return sinkProducerIds.contains(producerId);
+    public Writer findWriter(long producerId, long baseOffset, long batchEndOffset) {
+        return sinkProducerIds.contains(producerId) ? Writer.WORKER : Writer.UNKNOWN;
+    }
+
+    @Override
+    public LocalPrefix getPrefix() {
+        return LocalPrefix.NONE;
+    }
+
+    @Override
+    public List<Long> listSegmentStarts() {
+        return segmentStarts;
+    }
+
+    @Override
+    public CompletableFuture<OriginPosition> fetchPositionBefore(long localOffset) {
+        return completedFuture(null);
     }
 
     @Override

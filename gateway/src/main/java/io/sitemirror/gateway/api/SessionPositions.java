@@ -1,0 +1,36 @@
+package io.sitemirror.gateway.api;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/** The positions that one connection has fetched or committed, for the group that it named last. */
+final class SessionPositions {
+    /**
+     * The last position in one partition.
+     *
+     * @param committedOffset the broker's offset at that time
+     * @param confirmed whether the group has received all records of this site's log below {@code position}, or has chosen
+     *     to pass them. That is unknown while the position is in a leader epoch which the copy has not reached.
+     */
+    record Entry(long position, long committedOffset, boolean confirmed) {}
+
+    private final Map<TopicPartition, Entry> entries = new HashMap<>();
+    private String groupId = "";
+
+    /** {@code partition} is virtual. */
+    @Nullable
+    Entry findEntry(String queriedGroupId, TopicPartition partition) {
+        return groupId.equals(queriedGroupId) ? entries.get(partition) : null;
+    }
+
+    /** {@code partition} must exist at the site, which bounds the entries. */
+    void putEntry(String entryGroupId, TopicPartition partition, Entry entry) {
+        if (!groupId.equals(entryGroupId)) {
+            groupId = entryGroupId;
+            entries.clear();
+        }
+        entries.put(partition, entry);
+    }
+}

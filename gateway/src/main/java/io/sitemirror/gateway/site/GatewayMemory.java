@@ -1,0 +1,63 @@
+package io.sitemirror.gateway.site;
+
+import io.sitemirror.worker.kafka.KafkaClients;
+import io.sitemirror.worker.offsetsync.store.SyncTopic;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** What a gateway has observed across the generations of its route. None of it is stored. Thread-safe. */
+public final class GatewayMemory implements AutoCloseable {
+    /** A site whose histories have not been read by then counts as unreachable. */
+    private static final Duration LOAD_TIMEOUT = Duration.ofSeconds(3);
+
+    private final MemberRegistry members = new MemberRegistry(System::nanoTime);
+    private final Map<String, TopicTail> tails = new HashMap<>();
+    private final Set<String> unrestoredSites = ConcurrentHashMap.newKeySet();
+    private final long startNanos = System.nanoTime();
+    private final HistoryWitness witness;
+
+    /** Starts reading the histories of all sites. */
+    public GatewayMemory(Map<String, KafkaClients> clientsBySite) {
+        witness = new HistoryWitness(clientsBySite.keySet());
+        clientsBySite.forEach((site, clients) -> {
+            HistoryWitness.Reader reader = witness.createReader(site);
+            tails.put(
+                    site,
+                    new TopicTail(
+                            clients, site, SyncTopic.HISTORIES.topic(), reader::applyRecord, reader::publishChanges));
+        });
+    }
+
+    MemberRegistry getMembers() {
+        return members;
+    }
+
+    HistoryWitness getWitness() {
+        return witness;
+    }
+
+    /** Returns whether the witness has the entries that {@code site} would have lost in a restore. */
+    boolean hasEvidenceAbout(String site) {
+        List<Boolean> loaded = tails.entrySet().stream()
+                .filter(entry -> !entry.getKey().equals(site))
+                .map(entry -> entry.getValue().getLoaded().isDone())
+                .toList();
+        return !loaded.contains(false)
+                || (System.nanoTime() - startNanos > LOAD_TIMEOUT.toNanos()
+                        && (loaded.contains(true) || unrestoredSites.contains(site)));
+    }
+
+    /** Records that {@code site} was not restored before now. The witness sees a later restore by itself. */
+    void markUnrestored(String site) {
+        unrestoredSites.add(site);
+    }
+
+    @Override
+    public void close() {
+        tails.values().forEach(TopicTail::close);
+    }
+}

@@ -1,0 +1,117 @@
+package io.sitemirror.gateway.site;
+
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.gateway.log.LocalPrefix;
+import io.sitemirror.gateway.log.Provenance;
+import io.sitemirror.gateway.numbering.VirtualOffsets;
+import io.sitemirror.worker.history.HistoryCodec;
+import io.sitemirror.worker.history.HistoryEntry;
+import io.sitemirror.worker.history.OriginHistory;
+import io.sitemirror.worker.kafka.TopicIds;
+import io.sitemirror.worker.offsetsync.map.Segment;
+import io.sitemirror.worker.proto.LogDescription;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import org.apache.kafka.common.Uuid;
+
+/** One answer of the workers about a local partition, from which its records are numbered. Immutable. */
+final class LogNumbering {
+    /** No position has this incarnation or a later one. */
+    private static final int UNREACHABLE_INCARNATION = Integer.MAX_VALUE;
+
+    private final OriginHistory history;
+    private final Incarnations incarnations;
+    private final List<Segment> segments;
+    private final LocalPrefix prefix;
+
+    /** {@code slot} is that of the local site. */
+    LogNumbering(LogDescription description, List<HistoryEntry> witnessedEntries, int slot) {
+        history = HistoryCodec.decodeHistory(description.getHistory());
+        incarnations = new Incarnations(history, witnessedEntries);
+        segments =
+                description.getSegmentsList().stream().map(Segment::fromProto).toList();
+        prefix = findPrefix(description, slot);
+    }
+
+    LocalPrefix getPrefix() {
+        return prefix;
+    }
+
+    boolean hasRestore() {
+        return incarnations.hasRestore();
+    }
+
+    List<Long> listSegmentStarts() {
+        return segments.stream().skip(1).map(Segment::copyOffset).toList();
+    }
+
+    /** Returns whether a record that {@code earlier} has numbered may have another virtual offset here. */
+    boolean renumbers(LogNumbering earlier) {
+        return incarnations.renumbers(earlier.incarnations)
+                || prefix.endOffset() != earlier.prefix.endOffset()
+                || (hasRestore() && !(earlier.hasRestore() && segments.equals(earlier.segments)));
+    }
+
+    /** A leader epoch is served only once it has its entry, so that a restore which loses it is recognized. */
+    int findOriginIncarnation(Uuid topicId, int leaderEpoch, long offset) {
+        HistoryEntry head = history.getHead();
+        return head == null || !head.topicId().equals(topicId) || head.leaderEpoch() < leaderEpoch
+                ? Provenance.UNKNOWN_INCARNATION
+                : incarnations.findIncarnation(topicId, leaderEpoch, offset, history::getHeadId);
+    }
+
+    int predictOriginIncarnation(Uuid topicId, int leaderEpoch, long offset) {
+        int incarnation = findOriginIncarnation(topicId, leaderEpoch, offset);
+        if (incarnation != Provenance.UNKNOWN_INCARNATION) {
+            return incarnation;
+        }
+        HistoryEntry head = history.getHead();
+        long predecessorId = head != null && head.topicId().equals(topicId) ? head.id() : HistoryEntry.NO_ID;
+        // Workers assign only odd IDs.
+        List<HistoryEntry> chain = history.startEpoch(-2, topicId, Math.max(0, leaderEpoch), offset, predecessorId)
+                .chain();
+        return chain.get(chain.size() - 1).incarnation();
+    }
+
+    int findCopyIncarnation(long localOffset, Uuid topicId, int leaderEpoch, long offset) {
+        return incarnations.findIncarnation(
+                topicId,
+                leaderEpoch,
+                offset,
+                () -> segments.stream()
+                        .filter(segment -> segment.copyOffset() <= localOffset)
+                        .mapToLong(Segment::historyId)
+                        .reduce(HistoryEntry.NO_ID, (earlier, later) -> later));
+    }
+
+    /** A topic without a history gets one only while its origin exports it. */
+    private LocalPrefix findPrefix(LogDescription description, int slot) {
+        Uuid exportedId = TopicIds.fromProto(description.getOriginTopicId());
+        for (int index = segments.size() - 1; index >= 0; index--) {
+            Uuid topicId = segments.get(index).start().topicId();
+            boolean last = index == segments.size() - 1;
+            if (incarnations.findRange(topicId) != null || topicId.equals(exportedId)) {
+                continue;
+            }
+            if (last) {
+                return new LocalPrefix(VirtualOffsets.MAX_LOCAL_OFFSET, slot, UNREACHABLE_INCARNATION, 0);
+            }
+            Segment next = segments.get(index + 1);
+            IntSummaryStatistics range = incarnations.findRange(next.start().topicId());
+            return new LocalPrefix(
+                    next.copyOffset(), slot, range == null ? UNREACHABLE_INCARNATION : range.getMin(), 0);
+        }
+        if (description.getAdoptedEndOffset() == 0) {
+            return LocalPrefix.NONE;
+        }
+        OriginPosition end = HistoryCodec.decodePosition(description.getAdoptedOriginEnd());
+        IntSummaryStatistics range = incarnations.findRange(end.topicId());
+        return range != null
+                ? new LocalPrefix(description.getAdoptedEndOffset(), slot, range.getMax(), end.offset())
+                : new LocalPrefix(
+                        description.getAdoptedEndOffset(),
+                        slot,
+                        end.topicId().equals(exportedId) ? UNREACHABLE_INCARNATION : 0,
+                        0);
+    }
+}

@@ -1,0 +1,91 @@
+package io.sitemirror.gateway.site;
+
+import io.sitemirror.worker.route.Route;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** The groups and members that a coordinator has accepted through this gateway, in any generation. Thread-safe. */
+public final class MemberRegistry {
+    /** For a member whose session timeout this gateway has not seen. */
+    public static final int UNKNOWN_TIMEOUT = 0;
+
+    /** Kafka's default for every group protocol. */
+    private static final int DEFAULT_SESSION_TIMEOUT_MS = 45_000;
+
+    private static final Duration GROUP_RETENTION = Duration.ofHours(24);
+    private static final Duration SWEEP_INTERVAL = Duration.ofMinutes(1);
+    private static final int MAX_ENTRY_COUNT = 500_000;
+
+    private record MemberKey(String groupId, String memberId) {}
+
+    private record GroupKey(String groupId, String site) {}
+
+    private record Membership(Route route, int sessionTimeoutMs, long contactNanos) {
+        boolean isExpired(long nowNanos) {
+            return nowNanos - contactNanos > TimeUnit.MILLISECONDS.toNanos(sessionTimeoutMs);
+        }
+    }
+
+    private final Map<MemberKey, Membership> memberships = new ConcurrentHashMap<>();
+    private final Map<GroupKey, Long> groupContactNanos = new ConcurrentHashMap<>();
+    private final LongSupplier nanoClock;
+    private final AtomicLong sweepNanos;
+
+    public MemberRegistry(LongSupplier nanoClock) {
+        this.nanoClock = nanoClock;
+        sweepNanos = new AtomicLong(nanoClock.getAsLong());
+    }
+
+    /** Records that the coordinator at the site of {@code route} has accepted a request of the member. */
+    public void recordMember(Route route, String groupId, String memberId, int sessionTimeoutMs) {
+        long nowNanos = nanoClock.getAsLong();
+        removeExpiredEntries(nowNanos);
+        MemberKey key = new MemberKey(groupId, memberId);
+        Membership previous = memberships.get(key);
+        int knownTimeoutMs = previous == null ? DEFAULT_SESSION_TIMEOUT_MS : previous.sessionTimeoutMs();
+        if (previous != null || memberships.size() < MAX_ENTRY_COUNT) {
+            memberships.put(
+                    key,
+                    new Membership(
+                            route, sessionTimeoutMs == UNKNOWN_TIMEOUT ? knownTimeoutMs : sessionTimeoutMs, nowNanos));
+        }
+        GroupKey groupKey = new GroupKey(groupId, route.activeSite());
+        if (groupContactNanos.replace(groupKey, nowNanos) == null && groupContactNanos.size() < MAX_ENTRY_COUNT) {
+            groupContactNanos.put(groupKey, nowNanos);
+        }
+    }
+
+    public void removeMember(String groupId, String memberId) {
+        memberships.remove(new MemberKey(groupId, memberId));
+    }
+
+    /** Returns the site at which the member was accepted before {@code route} and within its session timeout, or null. */
+    public @Nullable String findFormerSite(Route route, String groupId, String memberId) {
+        Membership membership = memberships.get(new MemberKey(groupId, memberId));
+        return membership == null
+                        || !route.supersedes(membership.route())
+                        || membership.isExpired(nanoClock.getAsLong())
+                ? null
+                : membership.route().activeSite();
+    }
+
+    /** Returns whether the group has had members at another site than that of {@code route}. */
+    public boolean hasRunElsewhere(Route route, String groupId) {
+        return route.slots().sites().stream()
+                .anyMatch(site ->
+                        !site.equals(route.activeSite()) && groupContactNanos.containsKey(new GroupKey(groupId, site)));
+    }
+
+    private void removeExpiredEntries(long nowNanos) {
+        long lastNanos = sweepNanos.get();
+        if (nowNanos - lastNanos > SWEEP_INTERVAL.toNanos() && sweepNanos.compareAndSet(lastNanos, nowNanos)) {
+            memberships.values().removeIf(membership -> membership.isExpired(nowNanos));
+            groupContactNanos.values().removeIf(contactNanos -> nowNanos - contactNanos > GROUP_RETENTION.toNanos());
+        }
+    }
+}

@@ -1,0 +1,91 @@
+package io.sitemirror.gateway.api;
+
+import static io.sitemirror.gateway.api.SimulatedSite.COPY_PARTITION;
+import static io.sitemirror.gateway.api.SimulatedSite.ORIGIN_PARTITION;
+import static io.sitemirror.gateway.api.SimulatedSite.callSession;
+import static io.sitemirror.gateway.testing.SimulatedLog.toPosition;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sitemirror.gateway.numbering.VirtualOffsets;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+
+class OffsetFetchHandlerTest extends GroupScenario {
+    @Test
+    void groupThatRanElsewhereNeverUsesItsResetPolicy() throws Exception {
+        assertThat(fetchPosition()).isEqualTo(-1);
+        site.group.setRanElsewhere(true);
+        assertThat(fetchPosition()).isEqualTo(VirtualOffsets.BEGINNING);
+    }
+
+    @Test
+    void movedMemberNeverUsesItsResetPolicy() throws Exception {
+        callSession(
+                session,
+                new ConsumerGroupHeartbeatRequestData().setGroupId("billing").setMemberEpoch(4),
+                1);
+        assertThat(fetchPosition()).isEqualTo(VirtualOffsets.BEGINNING);
+    }
+
+    @Test
+    void newOriginOfACommittedTopicIsReadFromItsBeginning() throws Exception {
+        site.group.addCommittedTopics("orders");
+        assertThat(fetchPosition()).isEqualTo(VirtualOffsets.BEGINNING);
+        assertThat(fetchCommit(ORIGIN_PARTITION).committedOffset()).isEqualTo(-1);
+    }
+
+    @Test
+    void addedPartitionWaitsForItsSeed() throws Exception {
+        site.startEditor = start -> {
+            start.setPendingCause("it may be new");
+            site.startEditor = seeded -> seeded.setSeeded(true);
+        };
+        assertThat(fetchPosition()).isEqualTo(VirtualOffsets.BEGINNING);
+    }
+
+    @Test
+    void clientRetriesWhileThePositionIsNotCurrent() throws Exception {
+        site.storeCopyOffset(8);
+        site.startEditor = start -> start.setPendingCause("it waits for a lookup");
+        assertThat(fetchCommit(COPY_PARTITION).errorCode()).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
+    }
+
+    @Test
+    void translationThatTheWorkersHaveJustCommittedIsReadAgain() throws Exception {
+        site.storeCopyOffset(8);
+        site.startEditor = start -> {
+            site.storeCopyOffset(2);
+            start.setCommittedOffset(2);
+        };
+        assertThat(fetchPosition()).isEqualTo(toPosition(102));
+    }
+
+    @Test
+    void rewindAppliesAlthoughTheMembersHaveKeptItFromBeingCommitted() throws Exception {
+        site.storeCopyOffset(8);
+        site.startEditor = start -> start.setTranslatedOffset(2);
+        assertThat(fetchPosition()).isEqualTo(toPosition(102));
+    }
+
+    @Test
+    void clampedTranslationResumesAtItsCheckpoint() throws Exception {
+        clampCheckpoint(0, 2, 5_000);
+        assertThat(fetchPosition()).isEqualTo(VirtualOffsets.encodeOffset(0, 2, 5_000));
+    }
+
+    @Test
+    void checkpointInALaterIncarnationPassesNoRecordOfTheCurrentOne() throws Exception {
+        clampCheckpoint(1, 0, 5);
+        assertThat(fetchPosition()).isEqualTo(toPosition(110));
+    }
+
+    @Test
+    void checkpointPassesNoLostTailThatTheCopyHasReceivedSince() throws Exception {
+        clampCheckpoint(0, 1, 115);
+        site.copy.appendCopies(0, 110, 10);
+        site.copy.startSegment();
+        site.copy.appendCopies(1, 112, 10);
+        assertThat(fetchPosition()).isEqualTo(toPosition(110));
+    }
+}
