@@ -11,10 +11,6 @@ import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.offsetsync.LocalPosition.Kind;
 import io.sitemirror.worker.offsetsync.log.RecordSearch;
-import io.sitemirror.worker.position.ingest.RaisedStartGaps;
-import io.sitemirror.worker.position.model.Checkpoint;
-import io.sitemirror.worker.position.model.CheckpointVersion;
-import io.sitemirror.worker.position.model.Lineage;
 import io.sitemirror.worker.proto.AdoptedRecord;
 import io.sitemirror.worker.testing.SimulatedLog;
 import io.sitemirror.worker.topic.AdoptedPrefix;
@@ -172,14 +168,9 @@ class AdoptedPrefixTranslationTest {
     void raisedStartInThePrefixHasAGap() {
         copyTwoRecords();
         copy.deleteRecordsBefore(5);
-        CheckpointVersion version = CheckpointVersion.startRun(List.of(), "north", Lineage.ROOT, 1_000);
-        Checkpoint former = new Checkpoint(version, new OriginPosition(originId, 0, 93), "");
-        ConvertedCommit commit = new ConvertedCommit(new OriginPosition(originId, 0, 101), true, List.of());
+        ConvertedCommit former = new ConvertedCommit(new OriginPosition(originId, 0, 93), true, null);
 
-        ConvertedCommit result = site.translate(translator -> {
-            RaisedStartGaps gaps = new RaisedStartGaps(translator, COPY, List.of(former));
-            return gaps.addGaps(commit, 12, gaps.findStarts(commit, null));
-        });
+        ConvertedCommit result = site.convertGroupCommit(COPY, 12, OriginPosition.UNKNOWN_EPOCH, former);
 
         assertThat(result.gaps())
                 .containsExactly(new OriginGap(former.position(), new OriginPosition(originId, -1, 100)));

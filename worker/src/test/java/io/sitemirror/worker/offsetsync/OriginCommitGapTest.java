@@ -10,10 +10,6 @@ import io.sitemirror.client.OriginPosition;
 import io.sitemirror.testing.KnownBug;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.offsetsync.LocalPosition.Kind;
-import io.sitemirror.worker.position.ingest.RaisedStartGaps;
-import io.sitemirror.worker.position.model.Checkpoint;
-import io.sitemirror.worker.position.model.CheckpointVersion;
-import io.sitemirror.worker.position.model.Lineage;
 import io.sitemirror.worker.testing.SimulatedLog;
 import java.util.List;
 import java.util.Random;
@@ -180,18 +176,13 @@ class OriginCommitGapTest extends SyncScenario {
     })
     void raisedStartInAFormerTopicHasALossInEachIncarnation(
             boolean inCopy, long logStartOffset, String expectedLosses) {
-        CheckpointVersion version = CheckpointVersion.startRun(List.of(), "east", Lineage.ROOT, 1_000);
-        Checkpoint former = new Checkpoint(version, createPosition(104), "");
+        ConvertedCommit former = createOriginCommit(104);
         copyNewIncarnation(recreateOrigin());
         TopicPartition partition = inCopy ? COPY : ORIGIN;
         site.cluster.getLog(partition).deleteRecordsBefore(logStartOffset);
         long offset = inCopy ? 18 : 7;
-        ConvertedCommit commit = convertCommitAfter(partition, offset, 0, former.toConvertedCommit());
 
-        ConvertedCommit result = site.translate(translator -> {
-            RaisedStartGaps gaps = new RaisedStartGaps(translator, partition, List.of(former));
-            return gaps.addGaps(commit, offset, gaps.findStarts(commit, null));
-        });
+        ConvertedCommit result = site.convertGroupCommit(partition, offset, 0, former);
 
         assertThat(result.gaps().stream()
                         .filter(OriginGap::isRetentionLoss)
@@ -287,16 +278,9 @@ class OriginCommitGapTest extends SyncScenario {
         ConvertedCommit former = createOriginCommit(104);
         copyNewIncarnation(recreateOrigin());
         ConvertedCommit atOrigin = convertCommitAfter(ORIGIN, 3, 0, former);
-        CheckpointVersion version = CheckpointVersion.startRun(List.of(), "north", Lineage.ROOT, 1_000);
-        Checkpoint checkpoint = new Checkpoint(
-                version.withDetails(version.details().withConversion(atOrigin)), atOrigin.position(), "");
         copy.deleteRecordsBefore(12);
-        ConvertedCommit commit = convertCommitAfter(COPY, 18, 0, atOrigin);
 
-        ConvertedCommit result = site.translate(translator -> {
-            RaisedStartGaps gaps = new RaisedStartGaps(translator, COPY, List.of(checkpoint));
-            return gaps.addGaps(commit, 18, gaps.findStarts(commit, null));
-        });
+        ConvertedCommit result = site.convertGroupCommit(COPY, 18, 0, atOrigin);
 
         assertThat(result.gaps())
                 .filteredOn(OriginGap::isRetentionLoss)

@@ -8,12 +8,15 @@ import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.offsetsync.map.GapHeader;
 import io.sitemirror.worker.offsetsync.store.SyncTopic;
+import io.sitemirror.worker.position.shell.DetachedShard;
+import io.sitemirror.worker.position.state.MirrorScope;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.status.ProblemRegistry;
 import io.sitemirror.worker.testing.ManualScheduler;
 import io.sitemirror.worker.testing.SimulatedCluster;
 import io.sitemirror.worker.testing.SimulatedLog;
 import io.sitemirror.worker.testing.SimulatedProcess;
+import io.sitemirror.worker.testing.TestConfigs;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
@@ -121,6 +124,20 @@ final class SimulatedSyncSite {
         advanceSeconds(5);
         worker.process.kill();
         return result.get();
+    }
+
+    /** Returns the checkpoint of a commit of {@code offset} by a group whose checkpoint at North was {@code previous}. */
+    ConvertedCommit convertGroupCommit(
+            TopicPartition partition, long offset, int leaderEpoch, ConvertedCommit previous) {
+        Worker worker = startWorker();
+        DetachedShard shard = new DetachedShard(
+                MirrorScope.of("east", TestConfigs.createThreeSites(""), catalog.get()), scheduler, worker.translator);
+        shard.commitAfter("north", previous, partition, offset, leaderEpoch);
+        worker.translator.setChangeListener((changed, invalidated) -> shard.convertCommit(partition));
+        shard.convertCommit(partition);
+        advanceSeconds(5);
+        worker.process.kill();
+        return shard.convertCommit(partition);
     }
 
     Worker startWorker() {

@@ -10,6 +10,7 @@ import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.position.engine.ShardEngine;
 import io.sitemirror.worker.position.session.ShardContext;
 import io.sitemirror.worker.position.session.ShardId;
+import io.sitemirror.worker.position.shell.MachineEngine;
 import io.sitemirror.worker.proto.GroupSummary;
 import io.sitemirror.worker.proto.PositionsRequest;
 import io.sitemirror.worker.proto.PositionsResponse;
@@ -58,13 +59,7 @@ abstract class AbstractSite {
                     translator,
                     problems);
             mirror = new PositionMirror(
-                    name,
-                    context,
-                    transport,
-                    membership,
-                    mesh.config,
-                    catalog,
-                    engine.createFactory(self.incarnation()));
+                    name, context, transport, membership, mesh.config, catalog, new MachineEngine.Factory());
             mirror.start();
             mirror.enableShards();
         }
@@ -79,9 +74,6 @@ abstract class AbstractSite {
     final SimulatedGroupCoordinator coordinator;
     final ObservableValue<TopicCatalog> catalog = new ObservableValue<>(TopicCatalog.NOT_LOADED);
     final List<Worker> workers = new ArrayList<>();
-
-    /** Applies to the workers that start from now on. */
-    EngineChoice engine = EngineChoice.getDefault();
 
     private final AbstractMesh<?> mesh;
     private final Duration clockSkew;

@@ -2,14 +2,12 @@ package io.sitemirror.worker.position;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sitemirror.worker.position.LegacyBehavior.Deletion;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** A commit that may or may not be a rewind, or its replay, is reported. One that certainly is, is not. */
+/** Every rewind that lowers another site is reported until the group has caught up, because it may be a late commit. */
 class AmbiguousRewindTest extends CommitScenario {
-    private final String ambiguousKind =
-            EngineChoice.select(Deletion.AMBIGUITY_REPORTS, "position_rewind_ambiguous", "position_rewound");
+    private static final String REWOUND = "position_rewound";
 
     @Test
     void lastCommitThatIsNotConvertedYetStillCausesTheReport() {
@@ -21,7 +19,7 @@ class AmbiguousRewindTest extends CommitScenario {
         commitAndWait(north, 300);
         mesh.restoreAll();
         mesh.advanceSeconds(10);
-        assertThat(east.getAllProblemKinds()).doesNotContain(ambiguousKind);
+        assertThat(east.getAllProblemKinds()).doesNotContain(REWOUND);
 
         east.commitPosition(GROUP, ORIGIN, 1_500);
         east.leaveGroup(GROUP);
@@ -30,7 +28,7 @@ class AmbiguousRewindTest extends CommitScenario {
         mesh.advanceSeconds(5);
 
         assertPositions(300, 300, 300);
-        assertThat(east.getAllProblemKinds()).contains(ambiguousKind);
+        assertThat(east.getAllProblemKinds()).contains(REWOUND);
     }
 
     @Test
@@ -38,25 +36,25 @@ class AmbiguousRewindTest extends CommitScenario {
         moveToEast();
 
         commitAndWait(north, 110);
-        assertProblems(ambiguousKind);
+        assertProblems(REWOUND);
         mesh.sites.forEach(this::restartWorkers);
         commitAndWait(harbor, 500);
-        assertProblems(ambiguousKind);
+        assertProblems(REWOUND);
         commitAndWait(north, 899);
-        assertProblems(ambiguousKind);
+        assertProblems(REWOUND);
 
         commitAndWait(north, 900);
         assertProblems();
     }
 
     @Test
-    @LegacyBehavior(Deletion.AMBIGUITY_REPORTS)
-    void resetEndsTheReport() {
+    void resetEndsTheReportOnceItReachesTheFurthestCommit() {
         moveToEast();
         commitAndWait(harbor, 110);
-        assertProblems(ambiguousKind);
-
         commitWithoutLeaderEpoch(harbor, 500);
+        assertProblems(REWOUND);
+
+        commitWithoutLeaderEpoch(harbor, 900);
 
         assertProblems();
     }
@@ -70,7 +68,7 @@ class AmbiguousRewindTest extends CommitScenario {
 
         compactAndRestoreWorkers(north);
 
-        assertProblems(ambiguousKind);
+        assertProblems(REWOUND);
     }
 
     /** The member commits its fetched offset without a leader epoch. Compaction removes that translation and the subscription. */
@@ -85,12 +83,11 @@ class AmbiguousRewindTest extends CommitScenario {
 
         compactAndRestoreWorkers(harbor);
 
-        assertProblems(ambiguousKind);
+        assertProblems(REWOUND);
     }
 
     @Test
-    @LegacyBehavior(Deletion.AMBIGUITY_REPORTS)
-    void compactedResetBelowTheLastLocalCommitIsNotReported() {
+    void compactedResetBelowTheLastLocalCommitIsReported() {
         moveToEast();
         north.killWorkers();
         commitWithoutLeaderEpoch(north, 30);
@@ -99,7 +96,7 @@ class AmbiguousRewindTest extends CommitScenario {
         compactAndRestoreWorkers(north);
 
         assertPositions(20, 20, 20);
-        assertProblems();
+        assertProblems(REWOUND);
     }
 
     @Test
@@ -111,30 +108,19 @@ class AmbiguousRewindTest extends CommitScenario {
         east.commitPosition("other", ORIGIN, 10);
         mesh.advanceSeconds(3);
 
-        assertProblems(ambiguousKind);
+        assertProblems(REWOUND);
     }
 
     @Test
-    @LegacyBehavior(Deletion.AMBIGUITY_REPORTS)
-    void seeksAndResetsAreNotReported() {
+    void seeksAndResetsAreReported() {
         moveToEast();
 
         runConsumer(harbor, ORIGIN, 500);
-        assertProblems();
+        assertProblems(REWOUND);
         commitWithoutLeaderEpoch(north, 300);
-        assertProblems();
+        assertProblems(REWOUND);
         commitAndWait(east, 20);
-        assertProblems();
-    }
-
-    @Test
-    @LegacyBehavior(Deletion.AMBIGUITY_REPORTS)
-    void commitThatMayHaveOverwrittenARewindIsReported() {
-        rewindAtEast();
-
-        commitAndWait(north, 110);
-
-        assertThat(north.getAllProblemKinds()).containsExactly("position_replay_unconfirmed");
+        assertProblems(REWOUND);
     }
 
     @Test
@@ -154,9 +140,9 @@ class AmbiguousRewindTest extends CommitScenario {
         commitAndWait(north, 110);
 
         commitAndWait(east, 500);
-        assertProblems(ambiguousKind);
+        assertProblems(REWOUND);
         mesh.sites.forEach(this::restartWorkers);
-        assertProblems(ambiguousKind);
+        assertProblems(REWOUND);
 
         commitAndWait(east, 900);
         assertProblems();

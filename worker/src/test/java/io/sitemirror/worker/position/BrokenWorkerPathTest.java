@@ -9,7 +9,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Only the path between the two workers that own a group's shard at two sites is broken. */
-@BothEngines
 class BrokenWorkerPathTest extends PositionScenario {
     @BeforeEach
     void followReachability() {

@@ -14,7 +14,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A new group commits in a recreated topic, whose catalog entry reaches the workers late. */
-@BothEngines
 class CatalogPublicationTest {
     private static final String GROUP = "billing";
     private static final OriginPartition PARTITION = new OriginPartition("north", "orders", 0);
@@ -69,10 +68,7 @@ class CatalogPublicationTest {
         NumberedLog copy = harbor.findLog(PARTITION);
         int index = copy.toIndex(
                 harbor.coordinator.fetchOffset(GROUP, copy.partition).offset());
-        EngineChoice.expectLegacyFailure(
-                "early-checkpoint-holds-new-group",
-                "but was: 0",
-                () -> assertThat(index).isEqualTo(copy.getEndIndex()));
+        assertThat(index).isEqualTo(copy.getEndIndex());
     }
 
     private NumberedLog recreateTopicAndCommit() {

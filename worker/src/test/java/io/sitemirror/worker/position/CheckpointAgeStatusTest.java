@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 
-@BothEngines
 class CheckpointAgeStatusTest extends PositionScenario {
     @Test
     void ageRisesWhileThePositionThreadIsStalled() {

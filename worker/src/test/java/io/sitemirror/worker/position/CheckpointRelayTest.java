@@ -2,12 +2,9 @@ package io.sitemirror.worker.position;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sitemirror.worker.position.LegacyBehavior.Deletion;
 import io.sitemirror.worker.position.session.ShardId;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.Uuid;
@@ -73,22 +70,6 @@ class CheckpointRelayTest extends PositionScenario {
         mesh.advanceSeconds(6);
 
         assertPositions(100, 100, 100);
-    }
-
-    @Test
-    @LegacyBehavior(Deletion.LAST_ACTIVE_SITE)
-    void regainedPositionExpiresLikeTheCommitThatItReplaces() {
-        rebuildNorth();
-        List<Long> refreshedOffsets = new ArrayList<>();
-        north.coordinator.listener = (commit, recordOffset, replacesOffset) -> refreshedOffsets.add(commit.offset());
-        north.workers.forEach(worker -> worker.mirror.setOffsetRetention(Duration.ofMinutes(1)));
-        mesh.advanceSeconds(60);
-        assertThat(refreshedOffsets).isEmpty();
-        assertPositions(100, 100, 100);
-
-        north.coordinator.commitOffset(GROUP, north.getPartition(ORIGIN), null);
-        mesh.advanceSeconds(3);
-        assertPositions(-1, 100, 100);
     }
 
     @Test

@@ -12,7 +12,6 @@ import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.Test;
 
 /** Checkpoints that change without a commit. */
-@MachineEngineOnly
 class CheckpointUpdateTest extends CommitScenario {
     private static final String TWO_SITES = """
                 sites:

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.ClampedPosition;
 import io.sitemirror.worker.kafka.group.GroupRecord;
-import io.sitemirror.worker.position.LegacyBehavior.Deletion;
 import io.sitemirror.worker.position.session.ShardId;
 import io.sitemirror.worker.testing.SimulatedBrokers;
 import io.sitemirror.worker.testing.SimulatedLog;
@@ -21,7 +20,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A position depends on its partition of {@code __consumer_offsets}, and on little else. */
-@BothEngines
 class CommitIsolationTest extends CommitScenario {
     @ParameterizedTest
     @ValueSource(strings = {ShardId.STATE_TOPIC, ClampedPosition.TOPIC})
@@ -44,7 +42,7 @@ class CommitIsolationTest extends CommitScenario {
         stateLog.setHealth(SimulatedLog.Health.BELOW_MIN_ISR);
         commitAndWait(north, 20);
         mesh.advanceSeconds(4);
-        assertPositions(20, EngineChoice.select(Deletion.UNSTORED_REWIND, 20, 100), 20);
+        assertPositions(20, 100, 20);
         assertThat(east.getStatus("north")).anyMatch(status -> status.ageMs() > 4_000);
 
         stateLog.setHealth(SimulatedLog.Health.WRITABLE);

@@ -8,7 +8,6 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 
-@BothEngines
 class CommitRequestSizeTest extends PositionScenario {
     @Test
     void splitsARequestThatExceedsTheBrokersMessageLimit() {

@@ -9,7 +9,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A classic group has run only while its site had no worker, and compaction has removed its subscription. */
-@BothEngines
 class CompactedSubscriptionTest extends CommitScenario {
     private static final String NEW_GROUP = "shipping";
 

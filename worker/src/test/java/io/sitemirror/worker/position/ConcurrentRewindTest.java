@@ -9,7 +9,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A rewind survives the commit of a consumer at another site that did not start on it. */
-@BothEngines
 class ConcurrentRewindTest extends CommitScenario {
     private static final String NEW_GROUP = "shipping";
 
@@ -93,8 +92,7 @@ class ConcurrentRewindTest extends CommitScenario {
         east.leaveGroup(GROUP);
         mesh.advanceSeconds(10);
 
-        EngineChoice.expectLegacyFailure(
-                "join-after-expiry-repeats-run", "[200L, 200L, 200L]", () -> assertPositions(900, 900, 900));
+        assertPositions(900, 900, 900);
     }
 
     /** The member finds no offset and starts at {@code latest}, in a group that was never rewound. */

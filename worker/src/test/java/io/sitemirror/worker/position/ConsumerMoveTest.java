@@ -8,7 +8,6 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.junit.jupiter.api.Test;
 
 /** Moves that overlap, outrun their checkpoints or meet a rewind. */
-@BothEngines
 class ConsumerMoveTest extends PositionScenario {
     @Test
     void otherSitesFollowAfterARollingMove() {

@@ -91,11 +91,9 @@ final class CopyingSite extends AbstractSite {
                 catalog,
                 worker.problems);
         syncs.epochMonitor.start(catalog);
-        if (engine != EngineChoice.LEGACY) {
-            syncs.histories.start();
-            syncs.histories.setLeaderCheck(() -> worker.membership.isLeaderOf(name));
-            histories.put(worker, syncs.histories);
-        }
+        syncs.histories.start();
+        syncs.histories.setLeaderCheck(() -> worker.membership.isLeaderOf(name));
+        histories.put(worker, syncs.histories);
         // A real client refreshes its metadata when a broker rejects the leader epoch of a periodic lookup.
         worker.process.scheduleRepeatedly(Duration.ofSeconds(5), syncs::requestUpdate);
         reportedStatus.put(

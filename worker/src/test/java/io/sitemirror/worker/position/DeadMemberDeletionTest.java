@@ -6,7 +6,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** East still lists a silent member when the group has run at Harbor, and is deleted there. */
-@MachineEngineOnly
 class DeadMemberDeletionTest extends CommitScenario {
     @BeforeEach
     void joinAtEast() {
@@ -64,10 +63,7 @@ class DeadMemberDeletionTest extends CommitScenario {
         east.leaveGroup(GROUP);
         mesh.advanceSeconds(90);
 
-        EngineChoice.expectLegacyFailure(
-                "dead-member-undoes-deletion",
-                "but was: 150L",
-                () -> assertThat(harbor.fetchPosition(GROUP, ORIGIN)).isEqualTo(-1));
+        assertThat(harbor.fetchPosition(GROUP, ORIGIN)).isEqualTo(-1);
     }
 
     @Test

@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** A group moves, is deleted and reuses its ID in random order, during cuts and takeovers. */
-@MachineEngineOnly
 class DeletionSimulationTest {
     @Test
     void deletionsAndReusedIdsSkipNothing() {

@@ -9,7 +9,6 @@ import io.sitemirror.worker.testing.SimulatedLog;
 import org.junit.jupiter.api.Test;
 
 /** A site gets a new copy, which stays empty while its offset syncs have no leader. */
-@BothEngines
 class EmptyCopyPositionTest {
     private static final String GROUP = "billing";
     private static final OriginPartition PARTITION = new OriginPartition("north", "orders", 0);

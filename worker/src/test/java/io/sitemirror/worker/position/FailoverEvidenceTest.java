@@ -30,7 +30,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs {@code failover} against the workers' servers while topics come and go, or other sites are involved. */
-@BothEngines
 class FailoverEvidenceTest extends PositionScenario {
     private static final String READER = "reader";
 

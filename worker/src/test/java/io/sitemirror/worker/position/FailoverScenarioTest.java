@@ -24,7 +24,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Assesses a move from North to East with the summaries of the simulated sites. */
-@BothEngines
 class FailoverScenarioTest {
     private static final String GROUP = "billing";
     private static final Set<String> SITES = Set.copyOf(SimulatedMesh.SITE_NAMES);

@@ -11,7 +11,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Removals that only timestamps show to be deletions at the site where the group last ran. */
-@MachineEngineOnly
 class FinalDeletionTest extends CommitScenario {
     /** Harbor knows of the run at North, but not of the one at East. */
     @ParameterizedTest
@@ -304,10 +303,7 @@ class FinalDeletionTest extends CommitScenario {
         deleteGroup(east);
         mesh.advanceSeconds(10);
 
-        EngineChoice.expectLegacyFailure(
-                "deletion-undone-at-link-return",
-                "but was: 900L",
-                () -> assertThat(east.fetchPosition(GROUP, ORIGIN)).isEqualTo(-1));
+        assertThat(east.fetchPosition(GROUP, ORIGIN)).isEqualTo(-1);
     }
 
     private void runAtBothSidesOfACut(long harborOffset) {

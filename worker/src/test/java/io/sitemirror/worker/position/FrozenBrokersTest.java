@@ -8,7 +8,6 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** A broker of the group's site freezes, and then one of the target's. */
-@BothEngines
 class FrozenBrokersTest extends PositionScenario {
     private static final int BROKER_COUNT = 3;
     private static final Duration FAILOVER_TIME = Duration.ofSeconds(12);

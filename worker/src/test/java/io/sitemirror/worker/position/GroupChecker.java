@@ -15,8 +15,7 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 final class GroupChecker {
     static final String CONFLICT_PROBLEM = "position_conflict";
     static final String OVERRIDE_PROBLEM = "position_rewind_overridden";
-    static final Set<String> AMBIGUITY_PROBLEMS = Set.of("position_rewind_ambiguous", "position_replay_unconfirmed");
-    private static final Set<String> REWIND_PROBLEMS = Set.of("position_rewind_ambiguous", "position_rewound");
+    private static final Set<String> REWIND_PROBLEMS = Set.of("position_rewound");
     static final long MAX_AGE_NANOS = Duration.ofSeconds(10).toNanos();
 
     private static final long MAX_DEPARTURE_DELAY_NANOS = Duration.ofSeconds(5).toNanos();
@@ -50,7 +49,6 @@ final class GroupChecker {
     private final OracleResults results;
     private boolean conflictPermitted;
     private boolean overridePermitted;
-    private boolean translatedUnderMembers;
 
     GroupChecker(SimulatedGroup group, CopyingMesh mesh, FaultInjector faults, OracleResults results) {
         this.group = group;
@@ -236,7 +234,6 @@ final class GroupChecker {
                     Oracle.NO_SKIP,
                     position <= maxPosition,
                     () -> describePosition(site, partition, position) + ", expected at most " + maxPosition);
-            translatedUnderMembers |= site.coordinator.members.hasMembers(group.name);
             SimulatedConsumer consumer = group.findConsumer(site);
             if (consumer != null && consumer.isSubscribedBefore(log.partition.topic(), logOffset)) {
                 results.checkCondition(
@@ -276,13 +273,6 @@ final class GroupChecker {
                                 + " or a report");
             }
         });
-    }
-
-    /** Returns whether a worker cannot have known the meaning of every commit. */
-    boolean mayBeAmbiguous() {
-        return group.client.protocol() == SimulatedGroup.Protocol.ASSIGN
-                || !compactedSites.isEmpty()
-                || translatedUnderMembers;
     }
 
     String describePosition(CopyingSite site, OriginPartition partition, int position) {

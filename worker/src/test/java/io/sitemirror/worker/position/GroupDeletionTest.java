@@ -21,7 +21,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A deletion where the group last ran is final, and one at a former site changes nothing. */
-@MachineEngineOnly
 class GroupDeletionTest extends CommitScenario {
     /** Kafka Connect resets a sink in this way. */
     @Test

@@ -6,9 +6,6 @@ import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.kafka.group.CoordinatorRecords;
 import io.sitemirror.worker.kafka.group.GroupRecord;
-import io.sitemirror.worker.position.LegacyBehavior.Deletion;
-import io.sitemirror.worker.position.model.Checkpoint;
-import io.sitemirror.worker.position.model.CommitDetails;
 import io.sitemirror.worker.topic.AdoptedPrefix;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
@@ -24,7 +21,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Expiry, deletion, resets and repeated moves, in which no inference may replace an application's commit. */
-@BothEngines
 class GroupLifecycleTest extends CommitScenario {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -69,39 +65,6 @@ class GroupLifecycleTest extends CommitScenario {
         mesh.advanceSeconds(10);
 
         assertPositions(-1, 0, 0);
-    }
-
-    /** With null gaps, a seed translates to the start of the topic's last incarnation, and with none to the log start. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    @LegacyBehavior(Deletion.REPLICATED_SEEDS)
-    void seedInACopyHasPassedNoFormerIncarnation(boolean storedByFormerRelease) {
-        runConsumer(harbor, ORIGIN, 200);
-        if (storedByFormerRelease) {
-            getRunningShards(harbor)
-                    .forEach(shard -> ((LegacyEngine) shard.engine)
-                            .state
-                            .getPositions(harbor.getPartition("east"))
-                            .forEach(position -> {
-                                Checkpoint seed = position.findCheckpoint("harbor");
-                                ((LegacyEngine) shard.engine)
-                                        .state.setLocalCheckpoint(
-                                                position,
-                                                seed.withVersion(seed.version().withDetails(CommitDetails.UNKNOWN)));
-                            }));
-            mesh.advanceSeconds(3);
-            harbor.killWorkers();
-            harbor.restoreWorkers();
-            mesh.advanceSeconds(8);
-        }
-
-        assertThat(getRunningShards(north).stream()
-                        .flatMap(shard ->
-                                ((LegacyEngine) shard.engine).state.getPositions(north.getPartition("east")).stream())
-                        .map(position -> position.findCheckpoint("harbor")
-                                .toConvertedCommit()
-                                .gaps()))
-                .containsExactly(List.of());
     }
 
     @Test

@@ -4,37 +4,25 @@ import io.sitemirror.worker.offsetsync.ConvertedCommit;
 import io.sitemirror.worker.position.core.Position;
 import io.sitemirror.worker.position.engine.ShardEngine;
 import io.sitemirror.worker.position.shell.MachineEngine;
-import io.sitemirror.worker.position.state.GroupState;
-import io.sitemirror.worker.position.state.PositionState;
 import java.util.Map;
 import java.util.TreeMap;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a shard holds of one position, with either engine.
+ * What a shard holds of one position.
  *
  * @param reachedOffset the committed offset, or -1 if that is a seed
  */
 record HeldPosition(Map<String, ConvertedCommit> checkpointsBySite, long reachedOffset) {
     static @Nullable HeldPosition find(ShardEngine engine, String group, TopicPartition partition) {
-        Map<String, ConvertedCommit> checkpoints = new TreeMap<>();
-        if (engine instanceof MachineEngine machine) {
-            Position position = machine.findPosition(group, partition);
-            if (position == null) {
-                return null;
-            }
-            position.checkpoints.forEach(checkpoint ->
-                    checkpoints.put(checkpoint.getSite(), checkpoint.progress().toCommit()));
-            return new HeldPosition(checkpoints, position.getReachedOffset());
-        }
-        GroupState state = ((LegacyEngine) engine).state.groups.get(group);
-        PositionState position = state == null ? null : state.positions.get(partition);
+        Position position = ((MachineEngine) engine).findPosition(group, partition);
         if (position == null) {
             return null;
         }
-        position.getCheckpoints()
-                .forEach(checkpoint -> checkpoints.put(checkpoint.getSite(), checkpoint.toConvertedCommit()));
+        Map<String, ConvertedCommit> checkpoints = new TreeMap<>();
+        position.checkpoints.forEach(checkpoint ->
+                checkpoints.put(checkpoint.getSite(), checkpoint.progress().toCommit()));
         return new HeldPosition(checkpoints, position.getReachedOffset());
     }
 }

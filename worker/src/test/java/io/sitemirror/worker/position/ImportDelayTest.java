@@ -11,7 +11,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** When a worker asks backlogs to yield. */
-@BothEngines
 class ImportDelayTest extends PositionScenario {
     @Test
     void positionsAreBehindFromALinksReturnUntilTheFirstImport() {

@@ -77,9 +77,6 @@ class InexactRunTest extends CommitScenario {
 
         boolean ready = new SimulatedCommands(mesh, report -> {}).runFailover(harbor, GROUP, Duration.ofSeconds(15));
 
-        EngineChoice.expectLegacyFailure(
-                "inexact-run-hidden-by-earlier-commit",
-                "group is ready",
-                () -> assertThat(ready).as("group is ready").isFalse());
+        assertThat(ready).as("group is ready").isFalse();
     }
 }

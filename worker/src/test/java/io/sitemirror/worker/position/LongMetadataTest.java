@@ -17,7 +17,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** North and East have raised {@code offset.metadata.max.bytes}, and Harbor has the default. */
-@BothEngines
 class LongMetadataTest extends CommitScenario {
     @BeforeEach
     void raiseLimits() {

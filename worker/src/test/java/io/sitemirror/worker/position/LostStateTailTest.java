@@ -9,7 +9,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A site loses the tail of its state topic, but none of its commits, and gets its checkpoint back from the other sites. */
-@MachineEngineOnly
 class LostStateTailTest extends CommitScenario {
     /** The origin keeps its stored position. East never received the version that has the time of its last commit. */
     @Test

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.kafka.group.GroupRecord;
-import io.sitemirror.worker.position.LegacyBehavior.Deletion;
 import io.sitemirror.worker.position.query.FailoverReport;
 import io.sitemirror.worker.position.query.FailoverReport.State;
 import io.sitemirror.worker.position.query.FailoverRun;
@@ -19,11 +18,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** KafkaJS resets a stopped group by joining it with one plain topic, and commits -1 for the log end. */
-@BothEngines
 class MemberResetTest extends CommitScenario {
     /** The state machine takes the plain topic of a reset for the group's subscription. */
-    private final State stateAfterReset =
-            EngineChoice.select(Deletion.SUBSCRIPTION_TIMING, State.READY, State.WOULD_SKIP);
+    private final State stateAfterReset = State.WOULD_SKIP;
 
     @BeforeEach
     void readAllOriginsAtNorth() {

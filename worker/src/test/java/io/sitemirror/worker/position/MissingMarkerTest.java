@@ -13,7 +13,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Transactions of a position shard whose markers Kafka delays, drops or skips. */
-@BothEngines
 class MissingMarkerTest extends CommitScenario {
     private static final String ALTERNATE_SUFFIX = ".alternate";
 

@@ -4,7 +4,6 @@ import static io.sitemirror.worker.position.SeedingTest.addCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.worker.config.NamePattern;
-import io.sitemirror.worker.position.LegacyBehavior.Deletion;
 import io.sitemirror.worker.position.session.ShardId;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
@@ -51,8 +50,7 @@ class MissingSeedTest extends CommitScenario {
         mesh.sites.forEach(site -> site.setPartitionCount(2));
         mesh.advanceSeconds(8);
 
-        assertThat(harbor.fetchPosition("other", ORIGIN))
-                .isEqualTo(EngineChoice.select(Deletion.REPLICATED_SEEDS, 0L, 5L));
+        assertThat(harbor.fetchPosition("other", ORIGIN)).isEqualTo(5L);
         assertThat(runFailover(harbor, "other")).isFalse();
 
         mesh.restoreAll();

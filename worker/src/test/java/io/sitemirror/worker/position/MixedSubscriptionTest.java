@@ -6,7 +6,6 @@ import io.sitemirror.testing.KnownBug;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.kafka.group.CoordinatorRecords;
 import io.sitemirror.worker.kafka.group.GroupRecord;
-import io.sitemirror.worker.position.LegacyBehavior.Deletion;
 import io.sitemirror.worker.position.query.FailoverReport;
 import io.sitemirror.worker.position.query.FailoverReport.State;
 import io.sitemirror.worker.topic.TopicCatalog;
@@ -101,8 +100,7 @@ class MixedSubscriptionTest extends CommitScenario {
         north.leaveGroup(READER);
 
         State refusal = topic.equals("orders") ? State.WOULD_SKIP : State.PARTLY_MIRRORED;
-        assertThat(runFailover().state())
-                .isEqualTo(EngineChoice.select(Deletion.SUBSCRIPTION_TIMING, expected, refusal));
+        assertThat(runFailover().state()).isEqualTo(refusal);
     }
 
     @Test

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** North's {@code __consumer_offsets} gains partitions until the group belongs to another, in which it has no offset. */
-@BothEngines
 class OffsetsTopicExpansionTest extends CommitScenario {
     private SimulatedLog formerLog;
 

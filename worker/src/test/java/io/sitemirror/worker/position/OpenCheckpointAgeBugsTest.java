@@ -9,7 +9,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The histories in which a checkpoint is older than 10 s. Each names its file in journal/. */
-@BothEngines
 class OpenCheckpointAgeBugsTest extends PositionScenario {
     private static final int MAX_AGE_SECONDS = 10;
 

@@ -7,7 +7,6 @@ import io.sitemirror.worker.kafka.group.GroupRecord;
 import org.junit.jupiter.api.Test;
 
 /** The open bugs of committing translations. Each names its file in journal/. */
-@BothEngines
 class OpenCommitBugTest extends CommitScenario {
     @Test
     void applicationCanFetchItsOffsetsWhileATranslationLacksItsMarker() {

@@ -8,7 +8,6 @@ import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 
 /** Histories in which a group skips or repeats records. Each test asserts the correct result, and is expected to fail. */
-@BothEngines
 class OpenPositionBugsTest extends CommitScenario {
     private static final String AMBIGUOUS = "ambiguous-histories";
 
@@ -185,10 +184,7 @@ class OpenPositionBugsTest extends CommitScenario {
 
         moveToEastBeforeTheLastTranslation(400);
 
-        EngineChoice.expectLegacyFailure(
-                "two-unplanned-moves-conflict",
-                "position_conflict",
-                () -> assertThat(harbor.getProblemKinds()).isEmpty());
+        assertThat(harbor.getProblemKinds()).isEmpty();
     }
 
     /** The consumer fetches {@code startOffset} at East, and North's last commit is translated before its first commit. */

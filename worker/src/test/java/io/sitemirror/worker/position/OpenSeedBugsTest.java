@@ -9,7 +9,6 @@ import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 
 /** Histories in which a missing seed or an undone deletion lets a group skip records. Each test is expected to fail. */
-@BothEngines
 class OpenSeedBugsTest extends CommitScenario {
     @Test
     void unrelatedIdleTopicOfACompactedSubscriptionIsSeeded() {
@@ -58,10 +57,7 @@ class OpenSeedBugsTest extends CommitScenario {
         mesh.restoreAll();
         mesh.advanceSeconds(15);
 
-        EngineChoice.expectLegacyFailure(
-                "deletion-undone",
-                "but was: 200L",
-                () -> assertThat(harbor.fetchPosition(GROUP, ORIGIN)).isEqualTo(-1));
+        assertThat(harbor.fetchPosition(GROUP, ORIGIN)).isEqualTo(-1);
     }
 
     @Test

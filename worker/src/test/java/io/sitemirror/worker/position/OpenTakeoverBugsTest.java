@@ -15,7 +15,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Open bugs that {@link PositionSimulation} has found around takeovers and deleted copies, as scripted histories. */
-@BothEngines
 class OpenTakeoverBugsTest {
     private static final String SLUG = "rare-position-histories";
     private static final String GROUP = "billing";
@@ -125,10 +124,7 @@ class OpenTakeoverBugsTest {
         east.restoreWorkers();
         mesh.advanceSeconds(10);
 
-        EngineChoice.expectLegacyFailure(
-                SLUG,
-                "but was: 10",
-                () -> assertThat(fetchIndex(mesh.getSite("harbor"))).isEqualTo(35));
+        assertThat(fetchIndex(mesh.getSite("harbor"))).isEqualTo(35);
     }
 
     private static int fetchIndex(CopyingSite site) {

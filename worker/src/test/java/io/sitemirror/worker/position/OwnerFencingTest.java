@@ -15,7 +15,6 @@ import org.apache.kafka.common.KafkaException;
 import org.junit.jupiter.api.Test;
 
 /** What a former owner of a position shard can still write, and what its successor makes of it. */
-@BothEngines
 class OwnerFencingTest extends CommitScenario {
     @Test
     void ownerAbortsOnceItReadsTheClaimBeforeItsOffsets() {

@@ -2,7 +2,6 @@ package io.sitemirror.worker.position;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sitemirror.worker.position.LegacyBehavior.Deletion;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,7 +55,7 @@ class PositionConflictTest extends PositionScenario {
         assertPositions(507, 507, 507);
         assertThat(harbor.getProblemKinds()).isEmpty();
         commitAndWait(harbor, 700);
-        assertPositions(EngineChoice.select(Deletion.OWNER_FOLLOWS, 700, 507), 700, 700);
+        assertPositions(507, 700, 700);
     }
 
     @ParameterizedTest
@@ -72,7 +71,7 @@ class PositionConflictTest extends PositionScenario {
         configureGroups("owners: " + owners);
         mesh.advanceSeconds(10);
 
-        long atEast = owners.contains("east") ? EngineChoice.select(Deletion.OWNER_FOLLOWS, position, 207L) : position;
+        long atEast = owners.contains("east") ? 207L : position;
         assertPositions(position, atEast, position);
         mesh.sites.forEach(site -> assertThat(site.getProblemKinds()).isEmpty());
     }

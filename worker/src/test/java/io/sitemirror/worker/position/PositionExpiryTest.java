@@ -8,7 +8,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Offsets that a group coordinator expires, at the source or at a target. */
-@MachineEngineOnly
 class PositionExpiryTest extends PositionScenario {
     @Test
     void rewritesAnExpiredTranslationWhileTheSourceIsDark() {

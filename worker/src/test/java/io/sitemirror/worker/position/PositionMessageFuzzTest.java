@@ -7,10 +7,11 @@ import com.code_intelligence.jazzer.mutation.annotation.WithSize;
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.link.Service;
-import io.sitemirror.worker.position.model.Checkpoint;
-import io.sitemirror.worker.position.model.CheckpointVersion;
+import io.sitemirror.worker.position.shell.DetachedShard;
 import io.sitemirror.worker.position.wire.CheckpointEncoder;
 import io.sitemirror.worker.position.wire.MessageCompression;
+import io.sitemirror.worker.position.wire.WireCheckpoint;
+import io.sitemirror.worker.position.wire.WireVersion;
 import io.sitemirror.worker.proto.CheckpointGeneration;
 import io.sitemirror.worker.proto.CheckpointRequest;
 import io.sitemirror.worker.proto.CheckpointUpdate;
@@ -62,22 +63,22 @@ public class PositionMessageFuzzTest extends PositionScenario {
                 CheckpointUpdate.getDefaultInstance());
         mesh.advanceSeconds(1);
 
-        assertPositions(100, 42, 100);
+        assertPositions(42, 42, 42);
     }
 
     private void injectUpdate(List<Row> rows, CheckpointUpdate additionalFields) {
         CheckpointEncoder encoder = new CheckpointEncoder();
         for (Row row : rows) {
             String site = SimulatedMesh.SITE_NAMES.get(Math.floorMod(row.siteIndex(), SimulatedMesh.SITE_NAMES.size()));
-            CheckpointVersion generation = CheckpointVersion.fromProto(row.generation().toBuilder()
+            WireVersion version = DetachedShard.decodeVersion(row.generation().toBuilder()
                     .setSite(site)
                     .putCounters(site, row.counter())
                     .build());
             encoder.addCheckpoint(
                     GROUP,
                     new OriginPartition(ORIGIN, "orders", row.partition() % 2),
-                    new Checkpoint(generation, new OriginPosition(new Uuid(1, 1), row.leaderEpoch(), row.offset()), "")
-                            .toWire());
+                    new WireCheckpoint(
+                            version, new OriginPosition(new Uuid(1, 1), row.leaderEpoch(), row.offset()), ""));
         }
         mesh.network.injectResponse(
                 "east",

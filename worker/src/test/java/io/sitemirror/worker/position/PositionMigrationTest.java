@@ -13,7 +13,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.Header;
@@ -31,7 +30,6 @@ import org.junit.jupiter.params.provider.ValueSource;
  * 40 in the first. billing-5 committed 700 and 70 there, and was deleted. billing-7 is at 600 in East's topic, whose copy at
  * Harbor ends at 200.
  */
-@BothEngines
 class PositionMigrationTest {
     private final SimulatedMesh mesh = new SimulatedMesh(1, UnaryOperator.identity());
     private final SimulatedSite north = mesh.sites.get(0);
@@ -58,17 +56,14 @@ class PositionMigrationTest {
     @ParameterizedTest
     @ValueSource(strings = {"a0effeb", "a6ff76c", "023d4171"})
     void storedConflictLastsUntilItIsResolved(String release) throws IOException {
-        // That release has stored the rewind of billing-1 as an ambiguous one.
-        Predicate<String> isUnexplained =
-                kind -> !(release.equals("023d4171") && kind.equals("position_rewind_ambiguous"));
         loadLogs(release);
-        assertThat(harbor.getProblemKinds()).filteredOn(isUnexplained).containsExactly("position_conflict");
+        assertThat(harbor.getProblemKinds()).containsExactly("position_conflict");
         assertThat(commitAndFetch(north, "billing", 600)).containsExactly(600L, 203L, 203L);
 
         north.resolveConflicts("billing");
 
         assertThat(commitAndFetch(north, "billing", 700)).containsOnly(700L);
-        assertThat(harbor.getProblemKinds()).filteredOn(isUnexplained).isEmpty();
+        assertThat(harbor.getProblemKinds()).isEmpty();
     }
 
     @ParameterizedTest

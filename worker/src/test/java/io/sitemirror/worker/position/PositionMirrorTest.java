@@ -18,7 +18,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** One scenario per rule, on the simulated mesh. */
-@BothEngines
 class PositionMirrorTest extends PositionScenario {
     @Test
     void propagatesRewindsAndMetadata() {

@@ -15,7 +15,6 @@ import org.apache.kafka.common.header.Header;
 import org.junit.jupiter.api.Test;
 
 /** Takeovers, and state that brokers lost or that another producer wrote. */
-@BothEngines
 class PositionRecoveryTest extends PositionScenario {
     @Test
     void exportsCommitsThatNoWorkerSawBeforeATakeover() {

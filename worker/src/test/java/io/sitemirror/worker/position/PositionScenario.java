@@ -35,7 +35,7 @@ abstract class PositionScenario {
 
     /** Returns the position at a site that has deleted the group. Only the legacy engine restores it at once. */
     static long selectAfterDeletion(long restoredPosition) {
-        return EngineChoice.select(LegacyBehavior.Deletion.LAST_ACTIVE_SITE, restoredPosition, -1L);
+        return -1L;
     }
 
     void assertPositions(long atNorth, long atEast, long atHarbor) {

@@ -161,11 +161,6 @@ final class PositionSimulation {
                     .filter(kind ->
                             !kind.equals("position_below_log_start") || !results.episodes.contains(Episode.RETENTION))
                     .filter(kind -> !kind.equals(GroupChecker.OVERRIDE_PROBLEM))
-                    .filter(kind -> !GroupChecker.AMBIGUITY_PROBLEMS.contains(kind)
-                            || groups.stream()
-                                    .anyMatch(group -> site.engine == EngineChoice.LEGACY
-                                            && !group.checker.mayBeAmbiguous()
-                                            && site.getProblemKinds(group.name).contains(kind)))
                     .toList();
             results.checkCondition(Oracle.PROBLEMS_END, kinds.isEmpty(), () -> site + " reports " + kinds);
         }

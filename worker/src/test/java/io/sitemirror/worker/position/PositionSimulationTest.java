@@ -13,8 +13,6 @@ import java.util.stream.Stream;
 import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 
 /** Runs {@link PositionSimulation} for the seeds that {@link Seeds} selects. */
 public class PositionSimulationTest {
@@ -46,21 +44,6 @@ public class PositionSimulationTest {
             assertThat(statistics.evaluationCounts.getOrDefault(oracle, 0))
                     .as("seeds that evaluate %s", oracle)
                     .isGreaterThanOrEqualTo(statistics.seedCount.get() / 100);
-        }
-    }
-
-    @ParameterizedTest
-    @EnumSource(names = {"MACHINE", "MIXED"})
-    void sitesWithTheStateMachineViolateNoOracle(EngineChoice engine) {
-        EngineChoice.overrideDefault(engine);
-        try {
-            LongStream.range(0, 20)
-                    .parallel()
-                    .forEach(seed -> assertThat(new PositionSimulation(seed).runEpisodes().violations)
-                            .as("violations of seed %d", seed)
-                            .isEmpty());
-        } finally {
-            EngineChoice.overrideDefault(null);
         }
     }
 

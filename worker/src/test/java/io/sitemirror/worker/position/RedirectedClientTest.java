@@ -8,7 +8,6 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.junit.jupiter.api.Test;
 
 /** DNS sends a running consumer from one copy to another, in which its offset belongs to a later record. */
-@BothEngines
 class RedirectedClientTest extends PositionScenario {
     @Test
     void commitOfAnotherSitesOffsetPassesNoUnreadRecord() {

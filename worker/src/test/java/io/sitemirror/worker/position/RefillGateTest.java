@@ -13,7 +13,6 @@ import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.Test;
 
 /** East's copy is deleted and created again after the group has committed origin offset 200 in it. */
-@BothEngines
 class RefillGateTest extends CommitScenario {
     private RemoteTopic newCopy;
 

@@ -12,7 +12,6 @@ import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.Test;
 
 /** The workers fail directly after they have committed a group's own position, clamped, in a recreated copy. */
-@BothEngines
 class RefillTakeoverTest extends CommitScenario {
     @Test
     void startOnThatOffsetLowersNoOtherSite() {

@@ -14,7 +14,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A group commits while its site has no worker, and the topic or copy is deleted before one returns. */
-@BothEngines
 class RemovedCommitTest extends CommitScenario {
     private static final OriginPartition PARTITION = new OriginPartition(ORIGIN, "orders", 0);
 

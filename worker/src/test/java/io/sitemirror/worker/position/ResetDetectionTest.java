@@ -5,7 +5,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Whether a commit without a leader epoch is a reset depends neither on which owner reads it, nor on when. */
-@BothEngines
 class ResetDetectionTest extends PositionScenario {
     private int groupCount;
 

@@ -6,7 +6,6 @@ import io.sitemirror.client.OriginPartition;
 import io.sitemirror.worker.kafka.group.GroupRecord;
 import io.sitemirror.worker.position.session.ShardId;
 import io.sitemirror.worker.testing.SimulatedLog;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -17,7 +16,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** North is backed up offline, and restored before any copy has a later record. Both histories continue in leader epoch 1. */
-@BothEngines
 class RestoreInBacklogTest {
     private static final String GROUP = "billing";
     private static final OriginPartition PARTITION = new OriginPartition("north", "orders", 0);
@@ -94,14 +92,7 @@ class RestoreInBacklogTest {
         north.findLog(PARTITION).log.electLeader();
         resumeCopying(0);
 
-        if (EngineChoice.getDefault() != EngineChoice.LEGACY) {
-            assertThat(mesh.sites).map(this::fetchIndex).containsOnly(backupEndIndex);
-            return;
-        }
-        // Without history IDs, the other sites cannot locate the restore.
-        assertThat(mesh.sites).map(this::fetchIndex).containsExactly(backupEndIndex, clampedIndex, clampedIndex);
-        assertThat(mesh.sites)
-                .noneMatch(site -> new SimulatedCommands(mesh).runFailover(site, GROUP, Duration.ofSeconds(15)));
+        assertThat(mesh.sites).map(this::fetchIndex).containsOnly(backupEndIndex);
     }
 
     @Test
@@ -123,12 +114,7 @@ class RestoreInBacklogTest {
         mesh.getSite("harbor").feedStalled = false;
         mesh.advanceSeconds(60);
 
-        EngineChoice.expectLegacyFailure(
-                "clamped-position-skips-restored-origin",
-                "record index",
-                () -> assertThat(fetchIndex(mesh.getSite("harbor")))
-                        .as("record index")
-                        .isEqualTo(backupEndIndex));
+        assertThat(fetchIndex(mesh.getSite("harbor"))).as("record index").isEqualTo(backupEndIndex);
     }
 
     /** Returns the task that restores the backup. */

@@ -14,8 +14,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -23,21 +21,10 @@ import org.junit.jupiter.api.Test;
  * copies stall. No site may commit an offset for it beyond a record that it has not read. Only the state machine has
  * history IDs.
  */
-@BothEngines
 class RestoredOriginSimulationTest {
     private static final String GROUP = "billing";
     private static final OriginPartition PARTITION = new OriginPartition("north", "orders", 0);
     private static final int SEED_DIVISOR = 10;
-
-    @BeforeEach
-    void selectStateMachine() {
-        EngineChoice.overrideDefault(EngineChoice.MACHINE);
-    }
-
-    @AfterEach
-    void restoreDefaultEngine() {
-        EngineChoice.overrideDefault(null);
-    }
 
     @Test
     void noTranslationPassesAnUnreadRecord() {

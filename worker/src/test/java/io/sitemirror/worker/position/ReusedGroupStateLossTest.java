@@ -135,10 +135,7 @@ class ReusedGroupStateLossTest extends CommitScenario {
 
         restartWithoutState();
 
-        EngineChoice.expectLegacyFailure(
-                "state-loss-raises-reused-group",
-                "but was: 200L",
-                () -> assertThat(east.fetchPosition(GROUP, ORIGIN)).isEqualTo(-1));
+        assertThat(east.fetchPosition(GROUP, ORIGIN)).isEqualTo(-1);
     }
 
     private void runAndDeleteGroup(String origin, String otherOrigin) {

@@ -10,7 +10,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** North's only worker needs CPU time for each conversion. */
-@BothEngines
 class SaturatedWorkerTest {
     private static final String ORIGIN = "north";
     private static final Duration CONVERSION_TIME = Duration.ofMillis(10);

@@ -18,7 +18,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Seeds that a shard's owner must make without having seen the group's subscription or the topic's creation. */
-@BothEngines
 class SeedEvidenceTest extends CommitScenario {
     private static final TopicPartition AUDIT = new TopicPartition("harbor.audit", 0);
     private static final TopicPartition SIMILAR = new TopicPartition("harbor.orders-eu", 0);

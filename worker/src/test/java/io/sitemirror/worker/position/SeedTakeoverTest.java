@@ -8,7 +8,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A seed that counted as an offset which the group has reached would hold its position before every earlier lost tail. */
-@BothEngines
 class SeedTakeoverTest extends CommitScenario {
     @Test
     void successorDoesNotTakeATranslatedSeedForAReachedOffset() {

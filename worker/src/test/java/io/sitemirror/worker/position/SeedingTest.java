@@ -21,7 +21,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Partitions in which a group has no offset, because they are new or its offsets were deleted with a copy. */
-@BothEngines
 class SeedingTest extends PositionScenario {
     private static final TopicPartition AUDIT = new TopicPartition("harbor.audit", 0);
 

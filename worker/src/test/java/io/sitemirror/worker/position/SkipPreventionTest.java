@@ -3,7 +3,6 @@ package io.sitemirror.worker.position;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.worker.kafka.group.GroupRecord;
-import io.sitemirror.worker.position.LegacyBehavior.Deletion;
 import io.sitemirror.worker.position.session.ShardId;
 import io.sitemirror.worker.testing.SimulatedLog;
 import io.sitemirror.worker.testing.TestConfigs;
@@ -57,8 +56,8 @@ class SkipPreventionTest extends PositionScenario {
     }
 
     @Test
-    @LegacyBehavior(Deletion.INFERRED_CONFLICT)
     void consumerWithASlowCommitIntervalIsNotAdvancedUntilItMissesACommit() {
+        configureGroups("activity-timeout: [{pattern: '.*', timeout: 65s}]");
         for (int position = 101; position <= 103; position++) {
             mesh.advanceSeconds(60);
             north.commitPosition(GROUP, ORIGIN, position);
@@ -83,35 +82,6 @@ class SkipPreventionTest extends PositionScenario {
         mesh.advanceSeconds(10);
 
         assertPositions(30, 30, 30);
-    }
-
-    @Test
-    @LegacyBehavior(Deletion.INFERRED_CONFLICT)
-    void consumerThatDisregardsTwoTranslationsIsInAConflict() {
-        for (int round = 1; round <= 3; round++) {
-            east.commitPosition(GROUP, ORIGIN, 500 + round);
-            mesh.advanceSeconds(10 * round);
-            north.commitPosition(GROUP, ORIGIN, 100 + round);
-            mesh.advanceSeconds(10 * round);
-        }
-        commitAndWait(east, 600);
-        assertPositions(103, 600, 103);
-        assertThat(harbor.getProblemKinds()).containsExactly("position_conflict");
-    }
-
-    @Test
-    @LegacyBehavior(Deletion.INFERRED_CONFLICT)
-    void batchJobIsInAConflictWithAConsumerThatRunsContinuously() {
-        configureGroups("max-overlap: 10s");
-        north.joinGroup(GROUP, List.of(ORIGIN));
-        for (int round = 1; round <= 2; round++) {
-            commitAndWait(east, 200L * round);
-            commitAndWait(north, 200L * round + 100);
-            mesh.advanceSeconds(20);
-        }
-        commitAndWait(north, 600);
-        assertPositions(600, 400, 400);
-        assertThat(harbor.getProblemKinds()).containsExactly("position_conflict");
     }
 
     @Test

@@ -9,7 +9,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Checkpoint age is a multiple of the brokers' replication delay; see journal/position-round-trips.md. */
-@BothEngines
 class SlowReplicationTest extends PositionScenario {
     private static final int GROUP_COUNT = 50;
     private static final Duration STEP = Duration.ofMillis(100);

@@ -13,7 +13,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A client keeps committing leader epoch 0, as Sarama does. The workers run the production translator. */
-@BothEngines
 class StaleEpochRestartTest {
     private static final String GROUP = "billing";
     private static final OriginPartition PARTITION = new OriginPartition("north", "orders", 0);
@@ -68,8 +67,7 @@ class StaleEpochRestartTest {
         site.findLog(PARTITION).log.electLeader();
         mesh.advanceSeconds(2);
 
-        EngineChoice.expectLegacyFailure(
-                "stale-epoch-after-restart", "but was", () -> commitAndAssertTranslation(site));
+        commitAndAssertTranslation(site);
     }
 
     /** The tail is written after the last sample, and its replacement has timestamps before the commit. */

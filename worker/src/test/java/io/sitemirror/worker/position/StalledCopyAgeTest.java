@@ -121,10 +121,7 @@ class StalledCopyAgeTest {
         NumberedLog copy = east.findLog(PARTITION);
         int index =
                 copy.toIndex(east.coordinator.fetchOffset(GROUP, copy.partition).offset());
-        EngineChoice.expectLegacyFailure(
-                "position-waits-below-copy-end",
-                "record index",
-                () -> assertThat(index).as("record index").isEqualTo(copy.getEndIndex()));
+        assertThat(index).as("record index").isEqualTo(copy.getEndIndex());
     }
 
     private boolean hasCheckpointOfEpochOne() {

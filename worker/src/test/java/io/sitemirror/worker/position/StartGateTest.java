@@ -16,7 +16,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The single assessment behind {@code /ready?group=} and a dry run, with the production client and translator. */
-@BothEngines
 class StartGateTest {
     private static final String GROUP = "billing";
     private static final OriginPartition PARTITION = new OriginPartition("north", "orders", 0);

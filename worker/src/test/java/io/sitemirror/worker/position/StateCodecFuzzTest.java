@@ -8,29 +8,19 @@ import com.google.protobuf.MessageLite;
 import io.sitemirror.client.ClampedPosition;
 import io.sitemirror.worker.kafka.TopicIds;
 import io.sitemirror.worker.kafka.group.GroupWriter.KeyValue;
-import io.sitemirror.worker.position.commit.TranslationPlanner;
-import io.sitemirror.worker.position.ingest.CommitConverter;
-import io.sitemirror.worker.position.model.CheckpointVersion;
-import io.sitemirror.worker.position.state.ActivityDetector;
-import io.sitemirror.worker.position.state.ExpirySweep;
+import io.sitemirror.worker.position.session.ShardPosition;
+import io.sitemirror.worker.position.shell.DetachedShard;
 import io.sitemirror.worker.position.state.MirrorScope;
-import io.sitemirror.worker.position.state.PositionState;
-import io.sitemirror.worker.position.state.ShardState;
-import io.sitemirror.worker.position.state.ShardSummary;
-import io.sitemirror.worker.position.state.WaitingPositions;
-import io.sitemirror.worker.position.store.StateCodec;
+import io.sitemirror.worker.proto.CheckpointGeneration;
 import io.sitemirror.worker.proto.StoredCheckpointKey;
 import io.sitemirror.worker.proto.StoredPositionBlock;
 import io.sitemirror.worker.proto.StoredShardProgress;
 import io.sitemirror.worker.proto.StoredSubscription;
-import io.sitemirror.worker.status.ProblemRegistry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.Test;
@@ -69,37 +59,31 @@ public class StateCodecFuzzTest {
 
     /** Returns whether {@code records} were accepted. */
     private static boolean loadAndEvaluate(Map<ByteBuffer, ByteBuffer> records) throws IOException {
-        ShardState state = new ShardState(SCOPE, MESH.simulation, new WaitingPositions());
+        DetachedShard shard = createShard();
         StoredShardProgress progress;
         try {
-            progress = StateCodec.restoreState(records, state);
+            progress = shard.engine.restoreState(records);
         } catch (IOException expected) {
             return false;
         }
-        state.setScope(SCOPE);
-        new TranslationPlanner(
-                        state,
-                        new ShardSummary(new ProblemRegistry(), source -> 0),
-                        SITE.workers.get(0).translator,
-                        MESH.simulation,
-                        new ActivityDetector(MESH.simulation),
-                        position -> {})
-                .planWrites();
-        new CommitConverter(state, SITE.workers.get(0).translator, MESH.simulation).convertCommits(0, group -> {});
-        new ExpirySweep(state, MESH.simulation, 0).runStep(Duration.ZERO);
-        for (PositionState position : state.clampedPositionsToStore.drain()) {
-            ClampedPosition.encodeKey(position.group.name, position.partition);
+        shard.evaluatePositions();
+        for (ShardPosition position : shard.engine.drainClampedChanges()) {
+            ClampedPosition.encodeKey(position.getGroupName(), position.getPartition());
             if (position.getUnclamped() != null) {
                 new ClampedPosition(position.getUnclamped(), position.getCommittedOffset()).encodeValue();
             }
         }
-        for (KeyValue change : StateCodec.drainChanges(state, progress)) {
+        for (KeyValue change : shard.engine.drainChanges(progress)) {
             records.compute(
                     ByteBuffer.wrap(change.key()),
                     (key, previous) -> change.value() == null ? null : ByteBuffer.wrap(change.value()));
         }
-        StateCodec.restoreState(records, new ShardState(SCOPE, MESH.simulation, new WaitingPositions()));
+        createShard().engine.restoreState(records);
         return true;
+    }
+
+    private static DetachedShard createShard() {
+        return new DetachedShard(SCOPE, MESH.simulation, SITE.workers.get(0).translator);
     }
 
     /** Puts valid entries at the start of the block's tables. */
@@ -107,7 +91,7 @@ public class StateCodecFuzzTest {
         StoredPositionBlock.Builder value =
                 StoredPositionBlock.newBuilder().addTopics("orders").addTopicIds(TopicIds.toProto(new Uuid(1, 1)));
         SimulatedMesh.SITE_NAMES.forEach(site -> value.addGenerations(
-                CheckpointVersion.createAfter(List.of(), site, Set.of(), 0).toProto()));
+                CheckpointGeneration.newBuilder().setSite(site).putCounters(site, 1)));
         return new LinkedHashMap<>(Map.of(
                 encodeMessage(createKey().setBlockIndex(blockIndex).build()),
                 encodeMessage(value.mergeFrom(block).build())));

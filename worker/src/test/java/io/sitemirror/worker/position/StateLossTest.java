@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.testing.KnownBug;
 import io.sitemirror.worker.kafka.group.GroupRecord;
-import io.sitemirror.worker.position.LegacyBehavior.Deletion;
 import io.sitemirror.worker.position.session.ShardId;
 import io.sitemirror.worker.testing.SimulatedLog;
 import io.sitemirror.worker.topic.RemoteTopic;
@@ -20,7 +19,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A site that has lost commits or stored state, to a restore or to the deletion of the state topic, moves no position. */
-@MachineEngineOnly
 class StateLossTest extends CommitScenario {
     private record Backup(SimulatedSite site, long offsetsEndOffset, long stateEndOffset) {}
 
@@ -159,10 +157,7 @@ class StateLossTest extends CommitScenario {
         commitAndWait(east, 800);
         mesh.advanceSeconds(10);
 
-        assertPositions(
-                EngineChoice.select(Deletion.GUESSED_LINEAGE, 800, 20),
-                800,
-                EngineChoice.select(Deletion.GUESSED_LINEAGE, 800, 20));
+        assertPositions(20, 800, 20);
         mesh.sites.forEach(site -> assertThat(site.getProblemKinds()).isEmpty());
     }
 
@@ -174,9 +169,7 @@ class StateLossTest extends CommitScenario {
 
         deleteState(east, false);
         mesh.advanceSeconds(5);
-        assertThat(harbor.getProblemKinds())
-                .containsExactlyElementsOf(EngineChoice.select(
-                        Deletion.AMBIGUITY_REPORTS, List.of("position_rewind_ambiguous"), List.<String>of()));
+        assertThat(harbor.getProblemKinds()).containsExactlyElementsOf(List.<String>of());
 
         commitAndWait(north, 110);
         mesh.restoreAll();
@@ -216,10 +209,7 @@ class StateLossTest extends CommitScenario {
         east.setEndOffset(ORIGIN, 1_000);
         commitAndWait(east, 800);
 
-        assertPositions(
-                EngineChoice.select(Deletion.GUESSED_LINEAGE, 800, 20),
-                800,
-                EngineChoice.select(Deletion.GUESSED_LINEAGE, 800, 20));
+        assertPositions(20, 800, 20);
     }
 
     @Test
@@ -322,26 +312,25 @@ class StateLossTest extends CommitScenario {
     }
 
     @Test
-    @LegacyBehavior(Deletion.UNSTORED_REWIND)
-    void rewindIsTranslatedButNotConfirmedWhileItsStatePartitionHasNoLeader() {
+    void rewindIsNeitherTranslatedNorConfirmedWhileItsStatePartitionHasNoLeader() {
         SimulatedLog stateLog = east.coordinator.getLog(ShardId.STATE_TOPIC, GROUP);
         SimulatedCommands commands = new SimulatedCommands(mesh, report -> {});
         stateLog.setHealth(SimulatedLog.Health.LEADERLESS);
 
         commitAndWait(north, 20);
-        assertPositions(20, 20, 20);
+        assertPositions(20, 100, 20);
         commitAndWait(north, 30);
-        assertPositions(30, 30, 30);
+        assertPositions(30, 100, 30);
 
         assertThat(commands.runFailover(east, GROUP, Duration.ofSeconds(9))).isFalse();
         stateLog.setHealth(SimulatedLog.Health.WRITABLE);
         assertThat(commands.runFailover(east, GROUP, Duration.ofSeconds(15))).isTrue();
+        assertPositions(30, 30, 30);
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    @LegacyBehavior(Deletion.UNSTORED_REWIND)
-    void unstoredRewindSurvivesATakeoverWhileItsSourceIsUnreachable(boolean hasRunAtEast) {
+    void rewindThatATakeoverHasLostAppliesOnceItsSourceIsReachable(boolean hasRunAtEast) {
         commitAndBackUp(hasRunAtEast ? east : north, 200);
         SimulatedLog stateLog = east.coordinator.getLog(ShardId.STATE_TOPIC, GROUP);
         stateLog.setHealth(SimulatedLog.Health.LEADERLESS);
@@ -352,12 +341,11 @@ class StateLossTest extends CommitScenario {
         stateLog.setHealth(SimulatedLog.Health.WRITABLE);
         restartWorkers(east);
         mesh.advanceSeconds(10);
-        assertPositions(20, 20, 20);
+        assertPositions(20, 200, 20);
 
-        commitAndWait(east, 80);
         mesh.restoreAll();
         mesh.advanceSeconds(15);
-        assertPositions(80, 80, 80);
+        assertPositions(20, 20, 20);
     }
 
     /** Each case keeps another number of the state records that followed the rewind. */
@@ -492,10 +480,7 @@ class StateLossTest extends CommitScenario {
         deleteState(east, false);
         mesh.advanceSeconds(15);
 
-        assertPositions(
-                EngineChoice.select(Deletion.GUESSED_LINEAGE, 800, 30),
-                EngineChoice.select(Deletion.GUESSED_LINEAGE, 800, 30),
-                EngineChoice.select(Deletion.GUESSED_LINEAGE, 800, 30));
+        assertPositions(30, 30, 30);
     }
 
     @Test
@@ -635,8 +620,7 @@ class StateLossTest extends CommitScenario {
         deleteState(harbor, false);
         mesh.advanceSeconds(10);
 
-        assertThat(harbor.fetchPosition(GROUP, ORIGIN))
-                .isEqualTo(EngineChoice.select(Deletion.GUESSED_LINEAGE, 90L, 20L));
+        assertThat(harbor.fetchPosition(GROUP, ORIGIN)).isEqualTo(20L);
     }
 
     /** The replay has passed East's last translation, but the rewind is later than East's run. */

@@ -14,7 +14,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** State records of former owners, including those of the first release, which writes them in transactions. */
-@BothEngines
 class StatePartitionTest extends CommitScenario {
     private static final ProducerIdentity LEGACY_OWNER = new ProducerIdentity("legacy", 7, (short) 0);
 

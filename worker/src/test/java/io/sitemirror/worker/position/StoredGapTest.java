@@ -16,7 +16,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Retention overtakes Harbor's backlog while its offset syncs cannot be written. East keeps those records. */
-@BothEngines
 class StoredGapTest {
     private static final OriginPartition PARTITION = new OriginPartition("north", "orders", 0);
 

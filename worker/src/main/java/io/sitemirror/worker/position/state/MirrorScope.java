@@ -160,15 +160,6 @@ public record MirrorScope(
                 && config.hasFlow(site, target, name);
     }
 
-    /** Returns whether {@code target} may learn of {@code group}. The topics of a share group are unknown. */
-    public boolean exportsGroup(GroupState group, String target) {
-        Stream<String> names = group.isShareGroup()
-                ? topics.keySet().stream()
-                : group.positions.keySet().stream().map(TopicPartition::topic);
-        return names.map(topics::get)
-                .anyMatch(topic -> topic != null && topic.targets().contains(target));
-    }
-
     /** No flow can name a removed origin, so any site may hold a copy of its topics. */
     private static Set<String> findTargets(MirrorConfig config, String origin, String topic) {
         if (!config.sites().containsKey(origin)) {

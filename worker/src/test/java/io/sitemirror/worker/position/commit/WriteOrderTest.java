@@ -2,31 +2,59 @@ package io.sitemirror.worker.position.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sitemirror.worker.position.commit.TranslationPlanner.Write;
-import io.sitemirror.worker.position.state.MirrorScope;
-import io.sitemirror.worker.position.state.ShardState;
-import io.sitemirror.worker.position.state.ShardSummary;
-import io.sitemirror.worker.position.state.WaitingPositions;
-import io.sitemirror.worker.status.ProblemRegistry;
-import io.sitemirror.worker.testing.ManualScheduler;
-import io.sitemirror.worker.testing.TestConfigs;
-import io.sitemirror.worker.topic.TopicCatalog;
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.position.model.TranslationState;
+import io.sitemirror.worker.position.session.ShardPosition;
 import java.util.List;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class WriteOrderTest {
-    private final ShardState state = new ShardState(
-            MirrorScope.of("east", TestConfigs.createThreeSites(""), TopicCatalog.NOT_LOADED),
-            new ManualScheduler(),
-            new WaitingPositions());
+    /** A write that is its own position. */
+    private record Write(String getGroupName, TranslationState getTranslationState)
+            implements OffsetWrite, ShardPosition {
+        @Override
+        public ShardPosition position() {
+            return this;
+        }
+
+        @Override
+        public TopicPartition getPartition() {
+            return new TopicPartition("north.orders", 0);
+        }
+
+        @Override
+        public long getCommittedOffset() {
+            return NO_OFFSET;
+        }
+
+        @Override
+        public long getOffset() {
+            return 0;
+        }
+
+        @Override
+        public String getMetadata() {
+            return "";
+        }
+
+        @Override
+        public @Nullable OriginPosition getUnclamped() {
+            return null;
+        }
+
+        @Override
+        public String getSource() {
+            return "north";
+        }
+    }
 
     @Test
     void pendingPositionPrecedesOthersUntilTheyWereUnsentTwice() {
-        Write unsent = createWrite("unsent");
-        Write latest = createWrite("latest");
-        Write pending = createWrite("pending");
-        new ShardSummary(new ProblemRegistry(), source -> 0).setPending(pending.position());
+        Write unsent = new Write("unsent", TranslationState.EXACT);
+        Write latest = new Write("latest", TranslationState.EXACT);
+        Write pending = new Write("pending", TranslationState.PENDING);
         List<OffsetWrite> writes = List.of(unsent, latest, pending);
         WriteOrder order = new WriteOrder();
 
@@ -35,9 +63,5 @@ class WriteOrderTest {
 
         order.recordUnsent(List.of(unsent.position(), latest.position()));
         assertThat(order.sortWrites(writes)).containsExactly(unsent, pending, latest);
-    }
-
-    private Write createWrite(String group) {
-        return new Write(state.findOrCreatePosition(group, new TopicPartition("north.orders", 0)), null, null, null, 0);
     }
 }

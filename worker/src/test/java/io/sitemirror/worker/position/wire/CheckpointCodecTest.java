@@ -5,18 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.client.OriginPosition;
-import io.sitemirror.worker.offsetsync.OriginGap;
-import io.sitemirror.worker.position.model.Checkpoint;
-import io.sitemirror.worker.position.model.CheckpointVersion;
-import io.sitemirror.worker.position.model.CommitDetails;
-import io.sitemirror.worker.position.model.Lineage;
-import io.sitemirror.worker.position.model.VersionVector;
+import io.sitemirror.worker.position.shell.DetachedShard;
 import io.sitemirror.worker.proto.CheckpointGeneration;
 import io.sitemirror.worker.proto.CheckpointUpdate;
+import io.sitemirror.worker.proto.UnionVersion;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
@@ -26,7 +21,7 @@ class CheckpointCodecTest {
     private static final List<String> SITE_NAMES = List.of("north", "east", "harbor");
 
     private final CheckpointEncoder encoder = new CheckpointEncoder();
-    private final CheckpointDecoder decoder = new CheckpointDecoder("east", "north", CheckpointVersion::fromProto);
+    private final CheckpointDecoder decoder = new CheckpointDecoder("east", "north", DetachedShard::decodeVersion);
     private final Random random = new Random(1);
 
     @Test
@@ -47,13 +42,14 @@ class CheckpointCodecTest {
 
     @Test
     void encodesAnAdvanceAsTwoDeltas() {
-        Checkpoint checkpoint = Checkpoint.fromWire(addRandomRow(encoder).checkpoint());
+        WireVersion version = addRandomRow(encoder).checkpoint().version();
+        Uuid topicId = new Uuid(1, 1);
         OriginPartition partition = new OriginPartition("north", "other", 0);
         encoder.addCheckpoint(
-                "billing", partition, checkpoint.withOffset(1_000_000).toWire());
+                "billing", partition, new WireCheckpoint(version, new OriginPosition(topicId, 0, 1_000_000), ""));
         encoder.finishUpdate();
         encoder.addCheckpoint(
-                "billing", partition, checkpoint.withOffset(1_000_025).toWire());
+                "billing", partition, new WireCheckpoint(version, new OriginPosition(topicId, 0, 1_000_025), ""));
 
         assertThat(encoder.finishUpdate().build())
                 .isEqualTo(CheckpointUpdate.newBuilder()
@@ -95,29 +91,27 @@ class CheckpointCodecTest {
 
     private CheckpointDecoder.Row addRandomRow(CheckpointEncoder target) {
         int variant = random.nextInt(4) == 0 ? random.nextInt(3) : 0;
-        CheckpointVersion generation = CheckpointVersion.createRewind(
-                        List.of(), "north", new Lineage(variant, VersionVector.of(Map.of("east", 1L + variant))), 0)
-                .withKind(List.of(CheckpointVersion.Kind.values()).get(variant), variant == 1)
-                .withDetails(
-                        variant < 2
-                                ? CommitDetails.UNKNOWN
-                                : new CommitDetails(
-                                        List.of("orders.*"),
-                                        false,
-                                        List.of(new OriginGap(
-                                                new OriginPosition(new Uuid(1, 1), 3, 90),
-                                                new OriginPosition(new Uuid(2, 2), -1, 0)))));
-        Checkpoint checkpoint = new Checkpoint(
-                generation,
-                new OriginPosition(
-                        new Uuid(1, random.nextInt(9) / 8), random.nextInt(9) / 8 - 1, random.nextLong(Long.MAX_VALUE)),
-                "é".repeat(random.nextInt(9) / 8));
+        CheckpointGeneration.Builder version = CheckpointGeneration.newBuilder()
+                .setSite("north")
+                .putCounters("north", 1)
+                .putRewinds("east", 1L + variant)
+                .setSeed(variant == 1)
+                .setUnionVersion(UnionVersion.newBuilder().addStarts(variant + 1));
+        if (variant == 2) {
+            version.setOnCopy(true)
+                    .setInexact(true)
+                    .addGapsBuilder()
+                    .getStartBuilder()
+                    .setOffset(90);
+        }
+        OriginPosition position = new OriginPosition(
+                new Uuid(1, random.nextInt(9) / 8), random.nextInt(9) / 8 - 1, random.nextLong(Long.MAX_VALUE));
         String group = "group\n" + random.nextInt(5);
         OriginPartition partition = new OriginPartition(SITE_NAMES.get(random.nextInt(3)), "orders", random.nextInt(4));
         WireCheckpoint sent = new WireCheckpoint(
-                generation,
-                checkpoint.position(),
-                checkpoint.metadata(),
+                DetachedShard.decodeVersion(version.build()),
+                position,
+                "é".repeat(random.nextInt(9) / 8),
                 random.nextInt(9) / 8,
                 random.nextBoolean() ? 0 : random.nextLong());
         target.addCheckpoint(group, partition, sent);
