@@ -28,11 +28,13 @@ final class ConfigBinder {
 
     private final Placeholders placeholders;
     private final Collection<String> siteNames;
+    private final List<String> originNames;
     private final Map<Type, Function<String, Object>> scalarParsers;
 
     ConfigBinder(Placeholders placeholders, Collection<String> siteNames) {
         this.placeholders = placeholders;
         this.siteNames = siteNames;
+        originNames = new ArrayList<>(siteNames);
         scalarParsers = Map.of(
                 String.class,
                 text -> text,
@@ -65,6 +67,12 @@ final class ConfigBinder {
     }
 
     MirrorConfig bind(ConfigNode root) {
+        ConfigNode lostSites = root.getEntries(ConfigBinder::normalizeKey).get("lost-sites");
+        if (lostSites != null && !lostSites.isMissing()) {
+            lostSites
+                    .getElements()
+                    .forEach(name -> originNames.add(name.getText().strip()));
+        }
         return (MirrorConfig) bindRecord(root, MirrorConfig.class);
     }
 
@@ -101,6 +109,9 @@ final class ConfigBinder {
                         text.replace("${site}", "site"),
                         new Placeholders(placeholders.directory(), null)
                                 .expand(node.getText().strip()));
+            }
+            if (setting.originReference()) {
+                return MirrorConfig.findSite(text, originNames);
             }
             return setting.siteReference() ? MirrorConfig.findSite(text, siteNames) : parseScalar(text, type);
         });

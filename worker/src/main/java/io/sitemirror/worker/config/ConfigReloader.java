@@ -98,6 +98,7 @@ public final class ConfigReloader {
                         .containsAll(next.replication().aclExemptTopics())
                 && isSubset(next.flows(), current.flows())
                 && current.sites().keySet().containsAll(next.sites().keySet())
+                && current.lostSites().equals(next.lostSites())
                 && next.topics().overrides().equals(current.topics().overrides())
                 && deletesNoEarlier(next.replication(), current.replication())
                 && next.routes().equals(current.routes())
@@ -137,6 +138,7 @@ public final class ConfigReloader {
                 : config.get().tls();
         return new MirrorConfig(
                 Collections.unmodifiableMap(sites),
+                next.lostSites(),
                 next.links(),
                 tls,
                 next.flows(),

@@ -4,7 +4,7 @@ import java.util.List;
 
 /** One direction in which topics are copied. */
 public record FlowConfig(
-        @Setting(description = "The origin site.", siteReference = true)
+        @Setting(description = "The origin site, which may be a lost one.", originReference = true)
         String from,
 
         @Setting(description = "The target site.", siteReference = true)

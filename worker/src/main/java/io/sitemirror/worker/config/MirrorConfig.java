@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The configuration file, which is identical at every site. */
@@ -15,6 +16,12 @@ public record MirrorConfig(
                 description =
                         "The sites by name, from 2 to 32. The name is the prefix of the site's topics at other sites.")
         Map<String, SiteConfig> sites,
+
+        @Setting(
+                description =
+                        "Former sites that will [never return](peer-copies.md#replace-a-lost-site). The remaining and new sites copy their topics from each other.",
+                defaultValue = "[]")
+        List<String> lostSites,
 
         @Setting(
                 description = "Bandwidth budgets by name. Traffic between sites without a link is not limited.",
@@ -49,6 +56,13 @@ public record MirrorConfig(
 
     public MirrorConfig {
         validateSiteNames(sites.keySet());
+        for (String name : lostSites) {
+            validateSiteName(name);
+            if (sites.keySet().stream().anyMatch(name::equalsIgnoreCase)) {
+                throw new IllegalArgumentException(
+                        "site '" + name + "' is in both 'sites' and 'lost-sites'; remove it from one of them");
+            }
+        }
         routes.forEach((name, route) -> route.validateRoute(name, sites.size()));
         Map<Set<String>, String> linkNamesBySitePair = new HashMap<>();
         links.forEach((name, link) -> link.peers().forEach(peer -> {
@@ -68,13 +82,17 @@ public record MirrorConfig(
                     "'sites' needs between 2 and " + MAX_SITES + " sites, found " + names.size());
         }
         for (String name : names) {
-            if (!name.matches("[A-Za-z0-9][\\w-]{0,62}")) {
-                throw new IllegalArgumentException("site name '" + name
-                        + "' must be 1 to 63 letters, digits, '-' or '_', starting with a letter or digit");
-            }
+            validateSiteName(name);
             if (!findSite(name, names).equals(name)) {
                 throw new IllegalArgumentException("site name '" + name + "' differs from another only in letter case");
             }
+        }
+    }
+
+    private static void validateSiteName(String name) {
+        if (!name.matches("[A-Za-z0-9][\\w-]{0,62}")) {
+            throw new IllegalArgumentException("site name '" + name
+                    + "' must be 1 to 63 letters, digits, '-' or '_', starting with a letter or digit");
         }
     }
 
@@ -120,6 +138,18 @@ public record MirrorConfig(
                     + (routes.isEmpty() ? "; add it to the key 'routes'" : Suggestions.suggest(name, routes.keySet())));
         }
         return route;
+    }
+
+    /** Returns the sites of whose topics {@code site} can have copies: the other sites, and then the lost ones. */
+    public List<String> getOrigins(String site) {
+        return Stream.concat(getOtherSites(site).stream(), lostSites.stream())
+                .distinct()
+                .toList();
+    }
+
+    /** Returns whether {@code name} is a configured or a lost site. */
+    public boolean isOrigin(String name) {
+        return sites.containsKey(name) || lostSites.contains(name);
     }
 
     /** Returns the site {@code name}, or throws {@link IllegalArgumentException}. */

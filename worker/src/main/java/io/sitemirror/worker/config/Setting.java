@@ -21,6 +21,9 @@ import java.lang.annotation.Target;
     /** Whether the value, or each element, must be a configured site. */
     boolean siteReference() default false;
 
+    /** Whether the value must be a configured or a lost site. */
+    boolean originReference() default false;
+
     /** Whether the value, or each element, is a pattern that must be able to match a topic name. */
     boolean topicPattern() default false;
 }

@@ -44,6 +44,8 @@ final class ConfigDigests {
         return Map.of(
                 "sites",
                 computeDigest(new TreeSet<>(config.sites().keySet())),
+                "lost-sites",
+                computeDigest(new TreeSet<>(config.lostSites())),
                 "links",
                 computeDigest(links),
                 createKey("flows", FlowConfig.class),

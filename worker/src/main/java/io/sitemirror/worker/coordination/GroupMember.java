@@ -107,7 +107,7 @@ final class GroupMember {
 
     void joinGroup() {
         enterState(State.JOINING);
-        joinedOrigins = context.getOtherSites();
+        joinedOrigins = context.getOrigins();
         joinedDigests = ConfigDigests.computeDigests(context.config().get());
         evaluatedCapacityPercent = context.capacityPercent().getAsInt();
         byte[] metadata = AssignmentCodec.encodeMember(
@@ -326,7 +326,7 @@ final class GroupMember {
     }
 
     private boolean isAcceptable(SiteAssignment candidate) {
-        Set<String> origins = context.getOtherSites();
+        Set<String> origins = context.getOrigins();
         return origins.equals(joinedOrigins)
                 && (standbyWorkers.isEmpty()
                         || joinedDigests.equals(

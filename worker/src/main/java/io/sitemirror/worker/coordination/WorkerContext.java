@@ -22,4 +22,8 @@ record WorkerContext(
     Set<String> getOtherSites() {
         return new TreeSet<>(config.get().getOtherSites(site));
     }
+
+    Set<String> getOrigins() {
+        return new TreeSet<>(config.get().getOrigins(site));
+    }
 }

@@ -48,7 +48,7 @@ public final class TopicNames {
                     true));
         }
         String prefix = name.substring(0, Math.max(0, name.indexOf('.')));
-        if (!prefix.equals(site) && config.sites().containsKey(prefix)) {
+        if (!prefix.equals(site) && config.isOrigin(prefix)) {
             return Optional.of(
                     new Exclusion("its name is reserved for a copy from site " + prefix, name.endsWith(".heartbeats")));
         }
@@ -61,7 +61,7 @@ public final class TopicNames {
 
     /** Returns whether {@code config} lets the site {@code target} copy {@code origin}. */
     public static boolean isCopiedTo(MirrorConfig config, String target, OriginTopic origin) {
-        return config.sites().containsKey(origin.site())
+        return config.isOrigin(origin.site())
                 && config.hasFlow(origin.site(), target, origin.name())
                 && findExclusion(config, origin.site(), origin.name()).isEmpty();
     }

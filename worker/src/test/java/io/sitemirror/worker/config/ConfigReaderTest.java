@@ -216,4 +216,17 @@ class ConfigReaderTest {
     private MirrorConfig read(String yaml) throws IOException {
         return ConfigReader.read(Files.writeString(directory.resolve("sitemirror.yaml"), yaml), "north");
     }
+
+    @Test
+    void lostSiteRemainsAnOriginOfFlows() throws IOException {
+        MirrorConfig config = read(EXAMPLE + "lost-sites: [west]\nflows: [{from: West, to: east}]");
+
+        assertThat(config.getOtherSites("east")).containsExactly("north", "harbor");
+        assertThat(config.getOrigins("east")).containsExactly("north", "harbor", "west");
+        assertThat(config.hasFlow("west", "east", "orders")).isTrue();
+        assertThatThrownBy(() -> read(EXAMPLE + "lost-sites: [west]\nflows: [{from: east, to: west}]"))
+                .hasMessageContaining("unknown site 'west'");
+        assertThatThrownBy(() -> read(EXAMPLE + "lost-sites: [North]"))
+                .hasMessageContaining("site 'North' is in both 'sites' and 'lost-sites'");
+    }
 }

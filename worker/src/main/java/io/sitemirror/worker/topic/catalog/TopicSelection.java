@@ -33,6 +33,7 @@ public record TopicSelection(
     public MirrorConfig applyToConfig(MirrorConfig config) {
         return new MirrorConfig(
                 config.sites(),
+                config.lostSites(),
                 config.links(),
                 config.tls(),
                 flows,

@@ -68,7 +68,7 @@ public final class RelayedTopics {
             Map<String, OriginTopic> topics = new HashMap<>();
             for (RemoteTopic copy : catalog.remoteTopics().values()) {
                 OriginTopic origin = copy.origin();
-                if (copy.exported()
+                if ((copy.exported() || current.lostSites().contains(origin.site()))
                         && !copy.aclsMissing()
                         && !origin.site().equals(target)
                         && TopicNames.isCopiedTo(current, target, origin)) {
@@ -112,7 +112,7 @@ public final class RelayedTopics {
     private void updateSubscriptions() {
         Map<String, WorkerInfo> connectedLeaders = origins.getConnectedLeaders();
         Set<String> otherSites = new HashSet<>(
-                connectedLeaders.isEmpty() ? List.of() : config.get().getOtherSites(site));
+                connectedLeaders.isEmpty() ? List.of() : config.get().getOrigins(site));
         otherSites.removeAll(connectedLeaders.keySet());
         unreachableCheckCounts.keySet().retainAll(otherSites);
         otherSites.removeIf(

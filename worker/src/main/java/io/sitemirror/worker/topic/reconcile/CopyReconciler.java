@@ -190,7 +190,7 @@ final class CopyReconciler {
         Map<String, ExpectedCopy> expectedCopies = new HashMap<>();
         exports.values()
                 .forEach(siteExports -> siteExports.topics().values().stream()
-                        .filter(this::isAccepted)
+                        .filter(origin -> isAccepted(origin) && !isLost(origin))
                         .forEach(origin -> expectedCopies.put(
                                 OriginPartition.getRemoteTopicName(origin.site(), origin.name()),
                                 new ExpectedCopy(origin, true))));
@@ -200,7 +200,10 @@ final class CopyReconciler {
                     copy.topic().name(),
                     name -> new ExpectedCopy(
                             origin,
-                            copy.topic().exported() && !exports.containsKey(origin.site()) && isAccepted(origin)));
+                            copy.topic().exported()
+                                    && !exports.containsKey(origin.site())
+                                    && !isLost(origin)
+                                    && isAccepted(origin)));
         }
         return expectedCopies;
     }
@@ -211,7 +214,12 @@ final class CopyReconciler {
         String name = OriginPartition.getRemoteTopicName(origin.site(), origin.name());
         ExpectedCopy known = expectedCopies.get(name);
         Copy stored = context.store().getState().getCopy(name);
-        if (!isAccepted(origin) || (stored != null && !stored.topic().exported())) {
+        RemoteTopic writable = findWritableCopy(context.store().getState(), name);
+        // The copy of a lost origin counts as exported only until it has been created with all partitions.
+        boolean complete = isLost(origin)
+                ? writable != null && writable.partitionCount() >= origin.partitionCount()
+                : stored != null && !stored.topic().exported();
+        if (!isAccepted(origin) || complete) {
             return;
         }
         if (known != null) {
@@ -238,6 +246,10 @@ final class CopyReconciler {
                             "Restore site " + origin.site()
                                     + ", or give the copy its ACLs and list the topic in replication.acl-exempt-topics.");
         }
+    }
+
+    private boolean isLost(OriginTopic origin) {
+        return context.config().get().lostSites().contains(origin.site());
     }
 
     private boolean isAccepted(OriginTopic origin) {

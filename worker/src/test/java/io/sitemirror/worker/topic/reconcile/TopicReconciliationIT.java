@@ -127,6 +127,33 @@ class TopicReconciliationIT {
     }
 
     @Test
+    void createsTheCopiesOfALostOriginFromThePeersList() {
+        MirrorConfig previous = harbor.config.get();
+        harbor.config.set(TestConfigs.createThreeSites("lost-sites: [west]\nreplication: {sync-acls: true}"));
+        try {
+            for (int partitionCount = 2; partitionCount <= 3; partitionCount++) {
+                harbor.relayedTopics.add(new RelayedTopics.RelayedTopic(
+                        new OriginTopic(
+                                "west",
+                                "stock",
+                                getOriginId("stock"),
+                                partitionCount,
+                                Map.of("cleanup.policy", "compact")),
+                        "east",
+                        true));
+                waitForCopy("west.stock", partitionCount);
+                harbor.runCyclesUntil(
+                        () -> assertThat(getCopy("west.stock").exported()).isFalse());
+            }
+            assertThat(harbor.describeConfigs("west.stock").get("cleanup.policy"))
+                    .contains("compact");
+        } finally {
+            harbor.relayedTopics.clear();
+            harbor.config.set(previous);
+        }
+    }
+
+    @Test
     void createsACopyThatFollowsPartitionsAndConfigs() {
         exportTopic("orders", 3, Map.of("cleanup.policy", "compact", "max.message.bytes", "8000000"));
         assertThat(waitForCopy("north.orders", 3).maxMessageBytes()).isEqualTo(9_001_024);
