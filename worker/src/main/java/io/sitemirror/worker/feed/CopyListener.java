@@ -1,6 +1,8 @@
 package io.sitemirror.worker.feed;
 
-/** Receives a peer's answer to a {@link CopyRequest}. A peer reports no start, loss or divergence. */
+import io.sitemirror.worker.history.OriginHistory;
+
+/** Receives a peer's answer to a {@link CopyRequest}.  */
 public interface CopyListener {
     /** Why a peer sends no further records. */
     enum End {
@@ -10,12 +12,19 @@ public interface CopyListener {
         UNSERVED_RECORDS,
         /** The peer runs a release that does not serve copies. */
         UNSUPPORTED,
-        /** The connection ended, or the partition moved to another worker of the peer, after {@link #onFound}. */
+        /** After {@link #onFound}, the connection ended, the partition moved to another worker, or the peer could not read on. */
         INTERRUPTED
     }
 
     /** The peer's copy continues the target's. Blocks follow. */
-    void onFound();
+    void onFound(CopyStart start);
+
+    /**
+     * Follows {@link #onFound}, and precedes the blocks to which a change applies.
+     *
+     * @param segmentHistoryId the ID whose chain has the stream's records, or 0
+     */
+    void onHistory(OriginHistory history, long segmentHistoryId);
 
     void onBlock(RecordBlock block);
 

@@ -11,7 +11,6 @@ import io.sitemirror.worker.runtime.Scheduler;
 import java.net.ProtocolException;
 import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** A subscription to a peer's copy. Once the peer has accepted it, it ends with its connection. */
 final class InboundCopyStream extends InboundStream implements CopySubscription {
@@ -37,7 +36,7 @@ final class InboundCopyStream extends InboundStream implements CopySubscription 
                 partition,
                 request.position().topicId(),
                 StartPosition.EARLIEST,
-                new BlockListener(request, listener),
+                new BlockListener(listener),
                 scheduler.getNanoTime(),
                 creditPool,
                 onCancel);
@@ -59,6 +58,9 @@ final class InboundCopyStream extends InboundStream implements CopySubscription 
     @Override
     void reportStall() {
         stallCount++;
+        if (found && !request.follow() && getUnavailableNanos() >= UNAVAILABLE_TIMEOUT_NANOS) {
+            endStream(CopyListener.End.INTERRUPTED);
+        }
     }
 
     @Override
@@ -109,15 +111,16 @@ final class InboundCopyStream extends InboundStream implements CopySubscription 
         FeedRequest.Subscribe.Builder subscribe = super.createSubscribe().toBuilder()
                 .setTopic(OriginPartition.getRemoteTopicName(
                         getPartition().site(), getPartition().topic()));
-        return subscribe.setCopy(request.encodeOptions()).build();
+        return subscribe.setCopy(CopyCodec.encodeOptions(request)).build();
     }
 
     @Override
     void handleBlock(PayloadReader.Block block) throws ProtocolException {
-        if (!found || ended) {
+        if (!found) {
             throw new ProtocolException(
                     "A block of " + getPartition() + " from site " + peer + " is outside its stream");
         }
+        stallCount = 0;
         super.handleBlock(block);
     }
 
@@ -125,7 +128,14 @@ final class InboundCopyStream extends InboundStream implements CopySubscription 
     void handleEvent(FeedEvent event) throws ProtocolException {
         if (event.hasCopyFound() && !found && !ended) {
             found = true;
-            listener.onFound();
+            stallCount = 0;
+            CopyStart start = CopyStart.fromProto(event.getCopyFound(), request.position());
+            setPosition(start.getBlockStart(request.position()));
+            listener.onFound(start);
+        } else if (event.hasCopyHistory() && found) {
+            listener.onHistory(
+                    CopyCodec.decodeHistory(event.getCopyHistory().getHistory()),
+                    event.getCopyHistory().getSegmentHistoryId());
         } else if (event.hasCopyEnd()) {
             endStream(
                     event.getCopyEnd().getHasUnservedRecords()
@@ -150,11 +160,7 @@ final class InboundCopyStream extends InboundStream implements CopySubscription 
     }
 
     /** {@link #handleEvent} rejects the events that only an origin may send. */
-    private record BlockListener(CopyRequest request, CopyListener listener) implements FeedListener {
-        @Override
-        public @Nullable RecordFingerprint getLastRecord() {
-            return request.lastRecord();
-        }
+    private record BlockListener(CopyListener listener) implements FeedListener {
 
         @Override
         public void onBlock(RecordBlock block) {

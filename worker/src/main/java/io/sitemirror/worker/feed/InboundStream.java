@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 sealed class InboundStream implements FeedSubscription permits InboundCopyStream {
     private final OriginPartition partition;
-    private final Uuid topicId;
+    private Uuid topicId;
     private final StartPosition start;
     private final FeedListener listener;
     private final long subscribedNanos;
@@ -123,6 +123,7 @@ sealed class InboundStream implements FeedSubscription permits InboundCopyStream
 
     void setPosition(OriginPosition resumePosition) {
         position = resumePosition;
+        topicId = resumePosition.topicId();
     }
 
     void moveToChannel(@Nullable FeedChannel newChannel) {
@@ -245,8 +246,7 @@ sealed class InboundStream implements FeedSubscription permits InboundCopyStream
     }
 
     private OriginPosition moveToPosition(FeedPosition next) throws ProtocolException {
-        long offset = PayloadReader.checkRange("offset", next.getOffset(), FeedProtocol.MAX_OFFSET);
-        position = new OriginPosition(topicId, PayloadReader.checkLeaderEpoch(next.getLeaderEpoch()), offset);
+        position = CopyCodec.decodePosition(topicId, next);
         return position;
     }
 }

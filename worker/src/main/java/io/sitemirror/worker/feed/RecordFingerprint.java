@@ -62,6 +62,11 @@ public record RecordFingerprint(OriginHeader coordinates, long timestamp, int ch
         return position.offset() > 0 ? new RecordFingerprint(coordinates, -1, 0) : null;
     }
 
+    /** Returns the fingerprint of a record of which only the coordinates are known. It {@link #isInferred}. */
+    public static RecordFingerprint createIncomparable(OriginHeader coordinates) {
+        return new RecordFingerprint(coordinates, -1, INFERRED_CHECKSUM);
+    }
+
     /** Returns whether this identifies no record, and asks the origin for an {@link OtherLastRecord}. */
     public boolean isUnknown() {
         return coordinates.leaderEpoch() == OriginPosition.UNKNOWN_EPOCH;

@@ -5,6 +5,7 @@ import io.sitemirror.worker.history.HistoryEntry;
 import io.sitemirror.worker.history.OriginHistory;
 import io.sitemirror.worker.offsetsync.PartitionRecorder;
 import io.sitemirror.worker.offsetsync.SyncRecorder;
+import io.sitemirror.worker.offsetsync.map.OffsetMap;
 import io.sitemirror.worker.sink.divergence.Divergence;
 import java.util.List;
 import org.apache.kafka.common.TopicPartition;
@@ -32,7 +33,6 @@ final class CopyHistories {
     private boolean headPending;
 
     private boolean blockReceived;
-    private boolean followsPeer;
 
     CopyHistories(SyncRecorder syncs, TopicPartition copy) {
         this.syncs = syncs;
@@ -42,6 +42,10 @@ final class CopyHistories {
     /** Returns the history that a new subscription at the origin carries. */
     OriginHistory startSubscription() {
         blockReceived = false;
+        return getHistory();
+    }
+
+    OriginHistory getHistory() {
         OriginHistory stored = syncs.getHistory(copy);
         history = history.chain().isEmpty() ? stored : history.addEntries(stored.listEntries(), history.getHeadId());
         return history;
@@ -58,6 +62,28 @@ final class CopyHistories {
         return new Event(history, blockReceived);
     }
 
+    /** Adds a peer's entries. Its head is the origin's if it knows this site's head, and this site does not know its. */
+    void addPeerEntries(OriginHistory peerHistory) {
+        OriginHistory known = getHistory();
+        boolean later = known.findEntry(peerHistory.getHeadId()) == null
+                && (known.chain().isEmpty() || peerHistory.findEntry(known.getHeadId()) != null);
+        history = known.addEntries(peerHistory.listEntries(), later ? peerHistory.getHeadId() : known.getHeadId());
+        if (!history.equals(known)) {
+            syncs.storeHistory(copy, history);
+        }
+    }
+
+    /** Records that the chain of {@code historyId} has the peer's records that follow {@code position}. */
+    void applyPeerId(long historyId, OriginPosition position, PartitionRecorder recorder) {
+        headPending = false;
+        // Without the peer's ID, its later leader epochs may be those of another history than the segment's.
+        recorder.recordHistoryId(
+                historyId != HistoryEntry.NO_ID
+                        ? historyId
+                        : history.identifyPosition(recorder.getHistoryId(), position)
+                                .historyId());
+    }
+
     /** Returns a divergence if the chain of {@code event} lacks the copy's end, {@code position}. */
     @Nullable
     Divergence applyEvent(Event event, @Nullable OriginPosition position, PartitionRecorder recorder) {
@@ -68,25 +94,32 @@ final class CopyHistories {
         }
         long segmentId = recorder.getHistoryId();
         Divergence divergence = Divergence.findInHistory(event.history(), segmentId, position);
-        // An end without an ID belongs to the chain only if the origin accepts its last record.
+        // An end whose ID the chain lacks belongs to it only if the origin accepts the last record.
+        long endId = event.history().identifyPosition(segmentId, position).historyId();
         if (divergence == null
-                && (event.followsBlock()
-                        || event.history().identifyPosition(segmentId, position).historyId() != HistoryEntry.NO_ID)) {
+                && (event.followsBlock() || event.history().chain().stream().anyMatch(entry -> entry.id() == endId))) {
             recordHead(position, recorder);
         }
         return divergence;
     }
 
+    /** Returns whether the segment of the copy's last record has an ID for {@code position} that the origin's chain lacks. */
+    boolean hasLostId(OriginPosition position, PartitionRecorder recorder) {
+        if (!(recorder.getMap() instanceof OffsetMap map) || history.chain().isEmpty()) {
+            return false;
+        }
+        int index = map.findSegmentIndex(map.getRecordsEndOffset() - 1);
+        long id = index < 0
+                ? HistoryEntry.NO_ID
+                : map.identifyPosition(history, index, position).historyId();
+        return id != HistoryEntry.NO_ID && history.chain().stream().noneMatch(entry -> entry.id() == id);
+    }
+
     /** Must precede each block, which starts at {@code position}. */
     void prepareBlock(boolean servedByPeer, @Nullable OriginPosition position, PartitionRecorder recorder) {
-        if (position != null && servedByPeer && !followsPeer) {
-            // A peer's later leader epochs may be those of another history.
-            recorder.recordHistoryId(
-                    history.identifyPosition(recorder.getHistoryId(), position).historyId());
-        } else if (position != null && !servedByPeer && headPending) {
+        if (position != null && !servedByPeer && headPending) {
             recordHead(position, recorder);
         }
-        followsPeer = servedByPeer;
     }
 
     /** Must follow each {@link PartitionRecorder#recordStart} at {@code position}. */

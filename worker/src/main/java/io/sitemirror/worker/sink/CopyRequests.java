@@ -1,17 +1,22 @@
 package io.sitemirror.worker.sink;
 
+import io.sitemirror.client.OriginHeader;
 import io.sitemirror.client.OriginPosition;
-import io.sitemirror.worker.feed.CopyRequest;
 import io.sitemirror.worker.feed.RecordFingerprint;
+import io.sitemirror.worker.feed.TargetCopy;
+import io.sitemirror.worker.history.HistoryEntry;
+import io.sitemirror.worker.history.HistoryPosition;
+import io.sitemirror.worker.history.OriginHistory;
 import io.sitemirror.worker.offsetsync.PartitionRecorder;
 import io.sitemirror.worker.offsetsync.StoredTail;
 import io.sitemirror.worker.offsetsync.map.OffsetMap;
 import io.sitemirror.worker.offsetsync.map.OffsetRange;
-import java.util.OptionalInt;
-import org.apache.kafka.common.Uuid;
+import io.sitemirror.worker.offsetsync.map.Segment;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Derives from a copy's offset map what its peers may send without causing a repeated record or a gap. */
+/** Derives from a copy's offset map what its peers must know to continue it. */
 final class CopyRequests {
     private CopyRequests() {}
 
@@ -19,66 +24,66 @@ final class CopyRequests {
         return (OffsetMap) recorder.getMap();
     }
 
-    /** Returns the request for the records after the copy's end, or null if a peer could not validate that end. */
-    static @Nullable CopyRequest createContinuation(
-            OffsetMap map, CopyRequest.@Nullable Successor successor, boolean adopted) {
+    /** Describes a copy whose stream has started, or returns null if its map does not show what it holds. */
+    static @Nullable TargetCopy describeCopy(OffsetMap map, OriginHistory history, boolean startsAtEarliest) {
         int lastIndex = map.segments().size() - 1;
-        if (lastIndex < 0) {
-            return null;
-        }
-        OriginPosition position = map.getSegmentEnd(lastIndex);
         OffsetRange lastRange = map.getLastRange();
+        int recordIndex = lastRange == null ? -1 : map.findSegmentIndex(lastRange.copyOffset());
+        if (recordIndex < 0 && (lastRange != null || map.hasEvictedSegments())) {
+            return null;
+        }
         RecordFingerprint lastRecord = null;
-        if (lastRange != null
-                && map.findSegmentIndex(lastRange.copyOffset()) == lastIndex
-                && !map.progress().endsWithLoss()) {
+        long lastRecordHistoryId = HistoryEntry.NO_ID;
+        if (lastRange != null) {
             StoredTail tail = map.getStoredTail();
-            if (tail == null) {
-                return null;
-            }
-            lastRecord = tail.lastRecord();
-            if (successor == null) {
-                return new CopyRequest(position, lastRecord, OriginPosition.UNKNOWN_EPOCH, null, false);
-            }
-        } else if (adopted) {
-            return null;
+            OriginHeader coordinates = new OriginHeader(
+                    map.getSegmentEnd(recordIndex).topicId(),
+                    lastRange.originLeaderEpoch(),
+                    lastRange.getOriginEndOffset() - 1);
+            lastRecord = tail == null ? RecordFingerprint.createIncomparable(coordinates) : tail.lastRecord();
+            lastRecordHistoryId = map.identifyPosition(history, recordIndex, coordinates.getNextPosition())
+                    .historyId();
         }
-        OptionalInt minLeaderEpoch = findMinLeaderEpoch(map, position);
-        return minLeaderEpoch.isEmpty()
-                ? null
-                : new CopyRequest(position, lastRecord, minLeaderEpoch.getAsInt(), successor, false);
+        List<HistoryPosition> ends = new ArrayList<>();
+        for (int index = 0; index <= lastIndex; index++) {
+            ends.add(identifyEnd(map, history, index));
+        }
+        return new TargetCopy(
+                ends,
+                map.segments().get(lastIndex).start().offset(),
+                lastRecord,
+                lastRecordHistoryId,
+                recordIndex == lastIndex,
+                map.progress().endsWithLoss(),
+                startsAtEarliest,
+                findMinLeaderEpoch(map),
+                history);
     }
 
-    /** Returns the request for all records of {@code topicId}, or null if the copy may already hold some. */
-    static @Nullable CopyRequest createStart(OffsetMap map, Uuid topicId) {
-        if (map.hasEvictedSegments()
-                || map.segments().stream()
-                        .anyMatch(segment -> segment.start().topicId().equals(topicId))) {
-            return null;
+    /** The origin may have rejected the start of a segment that is empty, so that has no ID. */
+    private static HistoryPosition identifyEnd(OffsetMap map, OriginHistory history, int index) {
+        Segment segment = map.segments().get(index);
+        OriginPosition end = map.getSegmentEnd(index);
+        if (end.offset() == segment.start().offset()) {
+            return HistoryPosition.of(end, HistoryEntry.NO_ID);
         }
-        return new CopyRequest(
-                new OriginPosition(topicId, OriginPosition.UNKNOWN_EPOCH, 0),
-                null,
-                OriginPosition.UNKNOWN_EPOCH,
-                null,
-                false);
+        OriginPosition chainEnd = end.leaderEpoch() < 0
+                ? history.findChainPosition(segment.historyId(), end.topicId(), end.offset())
+                : end;
+        return map.identifyPosition(history, index, chainEnd);
     }
 
-    /** Returns the first leader epoch after those of the lost tails that the copy holds beyond {@code position}. */
-    private static OptionalInt findMinLeaderEpoch(OffsetMap map, OriginPosition position) {
-        if (map.hasEvictedSegments()) {
-            return OptionalInt.empty();
-        }
-        int minLeaderEpoch = OriginPosition.UNKNOWN_EPOCH;
+    /** Returns the first leader epoch after those of the lost tails that the copy holds beyond its position. */
+    private static int findMinLeaderEpoch(OffsetMap map) {
+        OriginPosition position = map.getSegmentEnd(map.segments().size() - 1);
+        int minLeaderEpoch = map.hasEvictedSegments() ? Integer.MAX_VALUE : OriginPosition.UNKNOWN_EPOCH;
         for (int index = 0; index < map.segments().size() - 1; index++) {
             OriginPosition end = map.getSegmentEnd(index);
             if (end.topicId().equals(position.topicId()) && end.offset() > position.offset()) {
-                if (end.leaderEpoch() == OriginPosition.UNKNOWN_EPOCH) {
-                    return OptionalInt.empty();
-                }
-                minLeaderEpoch = Math.max(minLeaderEpoch, end.leaderEpoch() + 1);
+                minLeaderEpoch =
+                        Math.max(minLeaderEpoch, end.leaderEpoch() < 0 ? Integer.MAX_VALUE : end.leaderEpoch() + 1);
             }
         }
-        return OptionalInt.of(minLeaderEpoch);
+        return minLeaderEpoch;
     }
 }

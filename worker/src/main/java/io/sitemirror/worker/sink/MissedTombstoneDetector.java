@@ -83,6 +83,12 @@ final class MissedTombstoneDetector {
         return false;
     }
 
+    /** Returns whether a cleaner can have removed a tombstone that the origin wrote after the position of {@code queue}. */
+    boolean mayMissTombstones(RecordQueue queue) {
+        long maxAgeMs = Math.max(settings.get().tombstoneRetentionMs(), MIN_AGE_MS);
+        return !isRecent(queue, maxAgeMs) && isOld(getLastTimestamp(queue), maxAgeMs);
+    }
+
     /** The next old gap starts another repair. */
     void cancelRepair() {
         if (repair != null) {
@@ -102,12 +108,7 @@ final class MissedTombstoneDetector {
     /** Returns the first offset that {@code block} skips if that may be older than {@code maxAgeMs}, and -1 otherwise. */
     private long findOldGap(RecordBlock block, long startOffset, long maxAgeMs, RecordQueue queue) {
         PackedRecords records = block.records();
-        if (maxAgeMs == Long.MAX_VALUE || block.nextPosition().offset() - startOffset <= records.size()) {
-            return -1;
-        }
-        long nowMs = scheduler.getCurrentTimeMillis();
-        if (nowMs - settings.get().topic().history().createdMs() <= maxAgeMs
-                || queue.hasReceivedAllWithin(TimeUnit.MILLISECONDS.toNanos(maxAgeMs), scheduler.getNanoTime())) {
+        if (block.nextPosition().offset() - startOffset <= records.size() || isRecent(queue, maxAgeMs)) {
             return -1;
         }
         int index = 0;
@@ -115,7 +116,21 @@ final class MissedTombstoneDetector {
             index++;
         }
         long timestamp = index > 0 ? records.getTimestamp(index - 1) : getLastTimestamp(queue);
-        return timestamp < nowMs - maxAgeMs || timestamp > nowMs + MIN_AGE_MS ? startOffset + index : -1;
+        return isOld(timestamp, maxAgeMs) ? startOffset + index : -1;
+    }
+
+    /** Returns whether the copy was created or current within {@code maxAgeMs}. */
+    private boolean isRecent(RecordQueue queue, long maxAgeMs) {
+        return maxAgeMs == Long.MAX_VALUE
+                || scheduler.getCurrentTimeMillis()
+                                - settings.get().topic().history().createdMs()
+                        <= maxAgeMs
+                || queue.hasReceivedAllWithin(TimeUnit.MILLISECONDS.toNanos(maxAgeMs), scheduler.getNanoTime());
+    }
+
+    private boolean isOld(long timestamp, long maxAgeMs) {
+        long nowMs = scheduler.getCurrentTimeMillis();
+        return timestamp < nowMs - maxAgeMs || timestamp > nowMs + MIN_AGE_MS;
     }
 
     private static long getLastTimestamp(RecordQueue queue) {

@@ -372,6 +372,7 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
                         partition,
                         () -> new CopyStates.State(
                                 CopyRequests.getMap(recorder),
+                                queue.getKnownHistory(),
                                 queue.hasCaughtUp() ? queue.getCaughtUpNanos() : Long.MIN_VALUE,
                                 queue.findQueuedEnd()));
         onIdle(fence.end().offset(), fence.end().leaderEpoch());

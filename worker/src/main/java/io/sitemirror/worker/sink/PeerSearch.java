@@ -5,29 +5,27 @@ import static java.util.Objects.requireNonNull;
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.worker.feed.CopyListener;
 import io.sitemirror.worker.feed.CopyRequest;
+import io.sitemirror.worker.feed.CopyStart;
 import io.sitemirror.worker.feed.CopySubscription;
 import io.sitemirror.worker.feed.FeedSubscription;
 import io.sitemirror.worker.feed.PeerFeed;
 import io.sitemirror.worker.feed.RecordBlock;
-import java.time.Duration;
+import io.sitemirror.worker.history.OriginHistory;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
-import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
 /** Sends requests to a partition's peers, one at a time, until a peer has records for one or all have answered. */
 final class PeerSearch {
-    /** Covers a takeover or a broker's failover at the peer. */
-    private static final long UNAVAILABLE_TIMEOUT_NANOS = Duration.ofSeconds(15).toNanos();
 
     record Query(String peer, CopyRequest request) {}
 
     interface Listener {
         /** The search is over, and {@code query} is the stream's. Returns the receiver of its further events, or null to cancel it. */
         @Nullable
-        CopyListener onFound(Query query, FeedSubscription subscription);
+        CopyListener onFound(Query query, FeedSubscription subscription, CopyStart start);
 
         /** {@code end} is null if the peer was unreachable or did not answer. */
         void onNoRecords(Query query, CopyListener.@Nullable End end);
@@ -62,7 +60,7 @@ final class PeerSearch {
         if (attempt != null) {
             Query query = attempt.query;
             boolean late = !query.request().follow()
-                    && attempt.subscription.getUnavailableNanos() >= UNAVAILABLE_TIMEOUT_NANOS;
+                    && attempt.subscription.getUnavailableNanos() >= CopySubscription.UNAVAILABLE_TIMEOUT_NANOS;
             if (!late && !isUnreachable(query)) {
                 return true;
             }
@@ -74,11 +72,6 @@ final class PeerSearch {
         }
         attempt = queries.isEmpty() ? null : new Attempt(queries.remove());
         return attempt != null;
-    }
-
-    /** Removes the remaining queries that are not about {@code topicId}. */
-    void skipOtherTopics(Uuid topicId) {
-        queries.removeIf(query -> !query.request().position().topicId().equals(topicId));
     }
 
     void cancel() {
@@ -103,14 +96,19 @@ final class PeerSearch {
         }
 
         @Override
-        public void onFound() {
+        public void onFound(CopyStart start) {
             guard.accept(() -> {
                 attempt = null;
-                receiver = listener.onFound(query, subscription);
+                receiver = listener.onFound(query, subscription, start);
             });
             if (receiver == null) {
                 subscription.cancel();
             }
+        }
+
+        @Override
+        public void onHistory(OriginHistory history, long segmentHistoryId) {
+            guard.accept(() -> requireNonNull(receiver).onHistory(history, segmentHistoryId));
         }
 
         @Override

@@ -3,11 +3,12 @@ package io.sitemirror.worker.sink;
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.config.StartPosition;
-import io.sitemirror.worker.feed.CopyRequest;
+import io.sitemirror.worker.feed.CopyStart;
 import io.sitemirror.worker.feed.FeedListener;
 import io.sitemirror.worker.feed.FeedSubscription;
 import io.sitemirror.worker.feed.OriginFeed;
 import io.sitemirror.worker.feed.OriginRecord;
+import io.sitemirror.worker.feed.OriginState;
 import io.sitemirror.worker.feed.OtherLastRecord;
 import io.sitemirror.worker.feed.PackedRecords;
 import io.sitemirror.worker.feed.RecordBlock;
@@ -44,6 +45,8 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
 
     private record HistoryHead(CopyHistories.Event event) implements Entry {}
 
+    private record PeerHistoryId(long historyId) implements Entry {}
+
     /**
      * A point at which the origin may lack records that a peer holds.
      *
@@ -55,7 +58,7 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
     record Gap(
             @Nullable OriginPosition position,
             @Nullable OriginPosition start,
-            CopyRequest.@Nullable Successor successor,
+            OriginState.@Nullable Successor successor,
             @Nullable Divergence divergence) {}
 
     private final ArrayDeque<Entry> entries = new ArrayDeque<>(2);
@@ -209,6 +212,11 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
     }
 
     @Override
+    public boolean hasLostHistoryId(OriginPosition end, PartitionRecorder recorder) {
+        return histories.hasLostId(end, recorder);
+    }
+
+    @Override
     public void acceptLastRecord(OtherLastRecord record, boolean verified) {
         if (!verified) {
             problems.reportUnverifiedOffsets(record.firstUnverifiedOffset(), record.getOffset() + 1);
@@ -276,20 +284,45 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
     }
 
     /**
-     * Drops the origin's entries, and continues with a peer's stream that starts at {@code start}.
+     * Drops the origin's entries, and continues with a peer's stream.
      *
      * @param topicId the origin's current topic ID, which differs from that of {@code start} while a former topic is finished
      */
-    void continueFromPeer(FeedSubscription peerSubscription, Uuid topicId, OriginPosition start) {
+    void continueFromPeer(FeedSubscription peerSubscription, Uuid topicId, CopyStart start) {
         clear();
         subscription = peerSubscription;
         subscribedTopicId = topicId;
         servedByPeer = true;
         receivedPosition = position;
         clock.onSubscribed(peerSubscription);
-        if (!start.equals(position)) {
-            onStart(start);
+        OriginPosition restart = start.restart();
+        if (restart != null && position != null && restart.topicId().equals(position.topicId())) {
+            resolveDivergence(restart, null, restart.offset(), position.offset());
+        } else if (restart != null) {
+            onStart(restart);
         }
+    }
+
+    /**
+     * Adds what a peer knows about the histories of its next records.
+     *
+     * @param lossEnd the end of the deleted offsets that precede those records, or null
+     */
+    void addPeerHistory(OriginHistory history, long segmentHistoryId, @Nullable OriginPosition lossEnd) {
+        histories.addPeerEntries(history);
+        addEntry(new PeerHistoryId(segmentHistoryId));
+        if (lossEnd != null && isSubscribedToPeer()) {
+            addEntry(new Discontinuity(lossEnd, true, null));
+        }
+    }
+
+    OriginHistory getKnownHistory() {
+        return histories.getHistory();
+    }
+
+    /** See {@link MissedTombstoneDetector#mayMissTombstones}. */
+    boolean mayMissTombstones() {
+        return tombstones.mayMissTombstones(this);
     }
 
     boolean isSubscribedToPeer() {
@@ -392,6 +425,8 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
                     unresolvedDivergence = divergence;
                     return false;
                 }
+            } else if (entry instanceof PeerHistoryId peerId) {
+                histories.applyPeerId(peerId.historyId(), Objects.requireNonNull(position), recorder);
             } else if (entry instanceof Discontinuity discontinuity) {
                 OriginPosition start = discontinuity.position();
                 if (position != null && !position.topicId().equals(start.topicId())) {
@@ -554,7 +589,7 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
         long offset = record == null
                 ? Math.max(0, block.nextPosition().offset() - 1)
                 : record.coordinates().offset();
-        return new Gap(position, null, new CopyRequest.Successor(leaderEpoch, offset, record), null);
+        return new Gap(position, null, new OriginState.Successor(leaderEpoch, offset, record), null);
     }
 
     /**

@@ -7,8 +7,13 @@ import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.config.StartPosition;
 import io.sitemirror.worker.feed.CopyListener;
 import io.sitemirror.worker.feed.CopyRequest;
+import io.sitemirror.worker.feed.CopyStart;
 import io.sitemirror.worker.feed.FeedSubscription;
+import io.sitemirror.worker.feed.OriginState;
+import io.sitemirror.worker.feed.OriginState.Verdict;
 import io.sitemirror.worker.feed.RecordBlock;
+import io.sitemirror.worker.feed.TargetCopy;
+import io.sitemirror.worker.history.OriginHistory;
 import io.sitemirror.worker.offsetsync.PartitionRecorder;
 import io.sitemirror.worker.offsetsync.map.OffsetMap;
 import io.sitemirror.worker.sink.RecordQueue.Gap;
@@ -128,7 +133,7 @@ final class UpstreamSelector implements PeerSearch.Listener {
             return context.peers().getPeers(queue.getOrigin()).isEmpty();
         }
         if (!gap.equals(heldGap)) {
-            startSearch(createRequests(gap), false);
+            startSearch(createRequest(gap), false);
             heldGap = gap;
         }
         return !isHoldingGap();
@@ -183,14 +188,14 @@ final class UpstreamSelector implements PeerSearch.Listener {
             retryImmediately();
             boolean stalled = queue.takeOriginStall();
             if (stalled || isTailCheckDue()) {
-                startSearch(createRequests(null, settings.get().topic().origin().topicId()), false);
+                startSearch(createRequest(stalled ? Verdict.NONE : Verdict.ACCEPTED, null, null), false);
                 checksTail = !stalled;
             }
         } else if (context.scheduler().getNanoTime() - nextSearchNanos >= 0
                 && context.peers().getPeers(origin).stream()
                         .anyMatch(peer -> context.peers().isConnected(peer)
                                 && (!exported || context.peers().isUnreachable(origin.site(), peer)))) {
-            startSearch(createRequests(null, settings.get().topic().origin().topicId()), exported);
+            startSearch(createRequest(exported ? Verdict.NONE : Verdict.GONE, null, null), exported);
         }
         if (search != null && !search.advance()) {
             finishSearch();
@@ -198,7 +203,7 @@ final class UpstreamSelector implements PeerSearch.Listener {
     }
 
     @Override
-    public @Nullable CopyListener onFound(PeerSearch.Query query, FeedSubscription subscription) {
+    public @Nullable CopyListener onFound(PeerSearch.Query query, FeedSubscription subscription, CopyStart start) {
         boolean current = Objects.equals(searchPosition, queue.getCopiedPosition())
                 && (heldGap != null || (queue.isEmpty() && queue.getUnresolvedDivergence() == null));
         search = null;
@@ -207,24 +212,21 @@ final class UpstreamSelector implements PeerSearch.Listener {
             return null;
         }
         longerCopySite = query.request().follow() ? null : query.peer();
-        queue.continueFromPeer(
-                subscription,
-                settings.get().topic().origin().topicId(),
-                query.request().position());
-        return new PeerStream(query.peer());
+        queue.continueFromPeer(subscription, settings.get().topic().origin().topicId(), start);
+        return new PeerStream(query.peer(), start.lossEnd());
     }
 
     @Override
     public void onNoRecords(PeerSearch.Query query, CopyListener.@Nullable End end) {
         tailUnchecked |= end == null;
+        if (!query.request().acceptsGap()) {
+            return;
+        }
         OriginPosition position = query.request().position();
         boolean formerTopic =
                 !position.topicId().equals(settings.get().topic().origin().topicId());
         if (formerTopic && heldGap != null && (end == null || end == CopyListener.End.UNSERVED_RECORDS)) {
             problems.reportUnfinishedTopic(position, query.peer(), end != null);
-        } else if (formerTopic && end == null && search != null) {
-            // Only the origin's own records are a reason to leave the former topic without this peer's answer.
-            search.skipOtherTopics(position.topicId());
         } else if (heldGap == null && end == CopyListener.End.UNSERVED_RECORDS && !checksTail) {
             longerCopySite = query.peer();
         }
@@ -259,48 +261,75 @@ final class UpstreamSelector implements PeerSearch.Listener {
         return queue.getOrigin().partition();
     }
 
-    private List<CopyRequest> createRequests(Gap gap) {
+    private @Nullable CopyRequest createRequest(Gap gap) {
+        Divergence divergence = gap.divergence();
         OriginPosition start = gap.start();
-        return createRequests(gap.successor(), start != null && start.offset() > 0 ? start.topicId() : null);
+        OriginPosition position = gap.position();
+        if (divergence != null) {
+            return createRequest(
+                    divergence.provesLoss(settings.get().topic().origin().isCompacted())
+                            ? Verdict.DIVERGED
+                            : Verdict.NONE,
+                    null,
+                    null);
+        }
+        boolean accepted = position != null && (start == null || start.topicId().equals(position.topicId()));
+        return createRequest(accepted ? Verdict.ACCEPTED : Verdict.NONE, start, gap.successor());
     }
 
-    /** Returns the continuation of the copy, and then the start of {@code newTopicId} if the copy has not reached that. */
-    private List<CopyRequest> createRequests(CopyRequest.@Nullable Successor successor, @Nullable Uuid newTopicId) {
+    /** Returns null if the partition has no peer, or no peer could tell which records the copy needs. */
+    private @Nullable CopyRequest createRequest(
+            Verdict verdict, @Nullable OriginPosition start, OriginState.@Nullable Successor successor) {
         CopySettings current = settings.get();
         if (context.peers().getPeers(queue.getOrigin()).isEmpty()) {
-            return List.of();
+            return null;
         }
-        OffsetMap map = CopyRequests.getMap(recorder.get());
-        boolean adopted = current.topic().adoptedPrefixes().containsKey(getIndex());
+        Uuid topicId = current.topic().origin().topicId();
         OriginPosition position = queue.getCopiedPosition();
-        List<CopyRequest> requests = new ArrayList<>();
-        CopyRequest continuation = CopyRequests.createContinuation(map, successor, adopted);
-        // The queue's position can have an earlier leader epoch than the map's, if the origin has forgotten the latter.
-        if (continuation != null && position != null && continuation.position().offset() == position.offset()) {
-            requests.add(continuation.withPosition(position));
+        OffsetMap map = CopyRequests.getMap(recorder.get());
+        // Only the origin resolves another start position. Once it is gone, the copy gets all that a peer holds.
+        boolean startsAtEarliest = current.getStart(getIndex()).equals(StartPosition.EARLIEST)
+                || (position == null && verdict == Verdict.GONE);
+        TargetCopy target = null;
+        if (position == null) {
+            position = new OriginPosition(topicId, OriginPosition.UNKNOWN_EPOCH, 0);
+            target = startsAtEarliest ? TargetCopy.createEmpty(true) : null;
+        } else if (!map.segments().isEmpty() && map.progress().originEnd().offset() == position.offset()) {
+            // The queue's position can have an earlier leader epoch than the map's, if the origin has forgotten the
+            // latter.
+            target = CopyRequests.describeCopy(map, queue.getKnownHistory(), startsAtEarliest);
         }
-        boolean startsAtZero =
-                position != null || (!adopted && current.getStart(getIndex()).equals(StartPosition.EARLIEST));
-        CopyRequest start = newTopicId != null && startsAtZero ? CopyRequests.createStart(map, newTopicId) : null;
-        if (start != null) {
-            requests.add(start);
+        if (target == null
+                || (target.lastRecord() == null
+                        && current.topic().adoptedPrefixes().containsKey(getIndex()))) {
+            return null;
         }
-        return requests;
+        OriginState origin = new OriginState(verdict, start, successor, target.hasTopic(topicId) ? null : topicId);
+        return new CopyRequest(
+                position, target, origin, target.lastRecord() == null || !queue.mayMissTombstones(), true, false);
     }
 
-    private void startSearch(List<CopyRequest> requests, boolean follow) {
+    private void startSearch(@Nullable CopyRequest request, boolean follow) {
         reset();
         OriginPartition origin = queue.getOrigin();
-        List<String> peers = requests.isEmpty() ? List.of() : context.peers().getPeers(origin);
+        List<String> peers = context.peers().getPeers(origin);
         List<PeerSearch.Query> queries = new ArrayList<>();
-        requests.forEach(request -> peers.forEach(peer -> queries.add(new PeerSearch.Query(peer, request))));
-        List<String> connectedPeers =
-                peers.stream().filter(context.peers()::isConnected).toList();
-        if (follow && !connectedPeers.isEmpty()) {
-            CopyRequest last = requests.get(requests.size() - 1);
-            PeerSearch.Query followed = new PeerSearch.Query(connectedPeers.get(connectedPeers.size() - 1), last);
-            queries.remove(followed);
-            queries.add(new PeerSearch.Query(followed.peer(), last.withFollow()));
+        if (request != null) {
+            if (peers.size() > 1) {
+                peers.forEach(peer -> queries.add(new PeerSearch.Query(peer, request.withoutGap())));
+            }
+            String followedPeer = follow
+                    ? peers.stream()
+                            .filter(context.peers()::isConnected)
+                            .reduce((first, second) -> second)
+                            .orElse(null)
+                    : null;
+            peers.stream()
+                    .filter(peer -> !peer.equals(followedPeer))
+                    .forEach(peer -> queries.add(new PeerSearch.Query(peer, request)));
+            if (followedPeer != null) {
+                queries.add(new PeerSearch.Query(followedPeer, request.withFollow()));
+            }
         }
         following = follow;
         checksTail = false;
@@ -336,15 +365,27 @@ final class UpstreamSelector implements PeerSearch.Listener {
     /** Passes a peer's stream to the queue. */
     private final class PeerStream implements CopyListener {
         private final String peer;
+
+        /** The first history event applies it, so that the loss is recorded in the peer's history. */
+        private @Nullable OriginPosition lossEnd;
+
         private boolean hasBlocks;
 
-        PeerStream(String peer) {
+        PeerStream(String peer, @Nullable OriginPosition lossEnd) {
             this.peer = peer;
+            this.lossEnd = lossEnd;
         }
 
         @Override
-        public void onFound() {
+        public void onFound(CopyStart start) {
             throw new IllegalStateException("Site " + peer + " has accepted the subscription twice");
+        }
+
+        @Override
+        public void onHistory(OriginHistory history, long segmentHistoryId) {
+            OriginPosition pendingLossEnd = lossEnd;
+            lossEnd = null;
+            queue.addPeerHistory(history, segmentHistoryId, pendingLossEnd);
         }
 
         @Override

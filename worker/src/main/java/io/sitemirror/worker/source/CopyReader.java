@@ -3,8 +3,12 @@ package io.sitemirror.worker.source;
 import static java.util.Objects.requireNonNull;
 
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.feed.CopyListener;
 import io.sitemirror.worker.feed.CopyRequest;
+import io.sitemirror.worker.feed.CopyStart;
+import io.sitemirror.worker.feed.OriginState;
 import io.sitemirror.worker.feed.RecordFingerprint;
+import io.sitemirror.worker.history.OriginHistory;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.kafka.fetch.LogChunk;
 import io.sitemirror.worker.kafka.fetch.LogCursor;
@@ -12,14 +16,11 @@ import io.sitemirror.worker.kafka.fetch.LogListener;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.offsetsync.map.OffsetMap;
-import io.sitemirror.worker.offsetsync.map.Segment;
 import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.runtime.Scheduler;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
@@ -36,7 +37,13 @@ import org.jspecify.annotations.Nullable;
 final class CopyReader implements LogCursor, LogListener {
     interface Listener {
         /** The copy continues the target's. Chunks follow while the reader is not paused. */
-        void onCopyFound();
+        void onCopyFound(CopyStart start);
+
+        /** See {@link CopyListener#onHistory}. */
+        void onCopyHistory(OriginHistory history, long segmentHistoryId);
+
+        /** The search for the target's position has read further batches. */
+        void onCopySearched();
 
         void onChunk(LogChunk chunk);
 
@@ -47,7 +54,6 @@ final class CopyReader implements LogCursor, LogListener {
     /** Batches that were fetched before the writer had mapped them. */
     private final ArrayDeque<LogBatch> unmappedBatches = new ArrayDeque<>(1);
 
-    private final Set<Segment> refusedSegments = new HashSet<>(2);
     private final Scheduler scheduler;
     private final LogReader reader;
     private final TopicIdPartition copy;
@@ -56,6 +62,12 @@ final class CopyReader implements LogCursor, LogListener {
     private final Listener listener;
     private final Cancellable watch;
     private CopyStates.@Nullable State state;
+
+    /** The state that {@link #matcher} examines. */
+    private CopyStates.@Nullable State matchedState;
+
+    private @Nullable CopyMatcher matcher;
+    private CopyMatcher.@Nullable Probe probe;
     private @Nullable CopySeek seek;
     private @Nullable CopyScan scan;
     private @Nullable LogCursor cursor;
@@ -65,7 +77,7 @@ final class CopyReader implements LogCursor, LogListener {
 
     private long fetchedEndOffset;
     private long caughtUpNanos = Long.MIN_VALUE;
-    private boolean hasRefusedRecords;
+    private long sentHistoryId;
     private boolean found;
     private boolean paused;
     private boolean cancelled;
@@ -124,12 +136,14 @@ final class CopyReader implements LogCursor, LogListener {
     public void onChunk(LogChunk chunk) {
         unmappedBatches.addAll(chunk.batches());
         fetchedEndOffset = chunk.nextPosition().offset();
+        requireNonNull(scan).setLogStartOffset(chunk.logStartOffset());
         continueScan();
     }
 
     @Override
     public void onRecordsDeleted(long firstLostOffset, long logStartOffset) {
         fetchedEndOffset = logStartOffset;
+        requireNonNull(scan).setLogStartOffset(logStartOffset);
         continueScan();
     }
 
@@ -146,13 +160,23 @@ final class CopyReader implements LogCursor, LogListener {
             awaitedEndOffset = findAwaitedEndOffset(newState.queuedEnd());
         }
         state = newState;
+        if (!found && matchedState != null && !hasSameSegments(matchedState.map(), newState.map())) {
+            restartSearch();
+        }
         if (scan != null && !scan.updateMap(newState.map())) {
             restartSearch();
         } else if (scan != null) {
             continueScan();
-        } else if (seek == null) {
-            selectSegment();
+        } else if (matcher == null) {
+            matchedState = newState;
+            matcher = new CopyMatcher(newState.map(), newState.history(), compacted, request);
+            startNextProbe();
         }
+    }
+
+    private static boolean hasSameSegments(OffsetMap first, OffsetMap second) {
+        return first.getVersion().hasSameOwner(second.getVersion())
+                && first.getVersion().segmentCount() == second.getVersion().segmentCount();
     }
 
     /**
@@ -160,7 +184,7 @@ final class CopyReader implements LogCursor, LogListener {
      * only those of earlier epochs count. Two sites that ask each other therefore never wait for each other.
      */
     private long findAwaitedEndOffset(@Nullable OriginPosition queuedEnd) {
-        CopyRequest.Successor successor = request.originSuccessor();
+        OriginState.Successor successor = request.origin().successor();
         return queuedEnd != null
                         && queuedEnd.topicId().equals(request.position().topicId())
                         && queuedEnd.offset() > request.position().offset()
@@ -170,8 +194,7 @@ final class CopyReader implements LogCursor, LogListener {
     }
 
     /** Returns whether the stream continues with what the writer appends to the last segment. */
-    private boolean awaitsAppends() {
-        CopyStates.State current = requireNonNull(state);
+    private boolean awaitsAppends(CopyStates.State current) {
         return request.follow()
                 || (current.queuedEnd() != null
                         && current.map().progress().originEnd().offset() < awaitedEndOffset);
@@ -183,38 +206,38 @@ final class CopyReader implements LogCursor, LogListener {
             endStream(false);
         } else {
             stopScan();
-            refusedSegments.clear();
-            hasRefusedRecords = false;
+            matcher = null;
+            matchedState = null;
         }
     }
 
-    private void selectSegment() {
-        OffsetMap map = requireNonNull(state).map();
-        CopySegments segments = new CopySegments(map, request);
-        Segment segment = segments.findCandidates().stream()
-                .filter(candidate -> !refusedSegments.contains(candidate))
-                .findFirst()
-                .orElse(null);
-        if (segment != null) {
-            int index = map.segments().lastIndexOf(segment);
-            RecordFingerprint lastRecord = request.lastRecord();
-            long originOffset = lastRecord == null
-                    ? request.position().offset()
-                    : lastRecord.coordinates().offset() + 1;
-            seek = new CopySeek(reader, copy, map, index, originOffset, offset -> startScan(map, segment, offset));
+    private void startNextProbe() {
+        stopScan();
+        CopyMatcher current = requireNonNull(matcher);
+        CopyMatcher.Probe next = current.takeProbe();
+        probe = next;
+        if (next != null) {
+            OffsetMap map = requireNonNull(matchedState).map();
+            RecordFingerprint lastRecord = request.target().lastRecord();
+            long originOffset = lastRecord != null && next.comparesLastRecord()
+                    ? lastRecord.coordinates().offset() + 1
+                    : next.position().offset();
+            seek = new CopySeek(reader, copy, map, next.index(), originOffset, offset -> {
+                seek = null;
+                scan = new CopyScan(
+                        map, map.segments().get(next.index()), offset, next.position(), lastRecord, compacted);
+                if (next.purpose() == CopyMatcher.Purpose.LATER_RECORD) {
+                    scan.skipEarlierRecords();
+                }
+                openCursor(offset);
+                onState(requireNonNull(state));
+            });
             seek.start();
-        } else if (!awaitsAppends()) {
-            endStream(refusedSegments.isEmpty() ? segments.extendsBeyondPosition() : hasRefusedRecords);
-        } else if (request.follow() && !segments.isBehind()) {
-            endStream(true);
+        } else if (request.follow() ? current.hasUnservedRecords() : !awaitsAppends(requireNonNull(matchedState))) {
+            endStream(current.hasUnservedRecords());
+        } else {
+            restartSearch();
         }
-    }
-
-    private void startScan(OffsetMap map, Segment segment, long startOffset) {
-        seek = null;
-        scan = new CopyScan(request, compacted, map, segment, startOffset);
-        openCursor(startOffset);
-        onState(requireNonNull(state));
     }
 
     private void openCursor(long startOffset) {
@@ -261,33 +284,48 @@ final class CopyReader implements LogCursor, LogListener {
     }
 
     private void locatePosition(CopyScan current) {
+        long previousOffset = current.getNextCopyOffset();
         boolean atEnd = scanBatches(current, current::locateInBatch);
-        if (atEnd && request.follow() && current.isInLastSegment()) {
-            current.finishSegment();
-        } else if (atEnd && awaitsAppends() && current.isInLastSegment()) {
+        if (current.getNextCopyOffset() > previousOffset) {
+            listener.onCopySearched();
+        }
+        if (current.getStatus() == CopyScan.Status.REFUSED) {
+            requireNonNull(matcher).refuse();
+            startNextProbe();
             return;
         }
-        if (current.getStatus() == CopyScan.Status.SERVING) {
-            found = true;
-            paused = true;
-            openCursor(current.getNextCopyOffset());
-            listener.onCopyFound();
-        } else if (current.getStatus() == CopyScan.Status.SAME_AS_ORIGIN) {
-            endStream(false);
-        } else if (current.getStatus() == CopyScan.Status.REFUSED || atEnd) {
-            hasRefusedRecords |= current.getStatus() == CopyScan.Status.REFUSED;
-            refusedSegments.add(current.getSegment());
-            stopScan();
-            selectSegment();
+        if (current.getStatus() == CopyScan.Status.LOCATING
+                && (!atEnd
+                        || (!request.follow() && awaitsAppends(requireNonNull(state)) && current.isInLastSegment()))) {
+            return;
         }
+        CopyMatcher.Answer answer = requireNonNull(matcher).judgeFinding(requireNonNull(probe), current.getFinding());
+        if (answer == null) {
+            startNextProbe();
+            return;
+        }
+        found = true;
+        paused = true;
+        current.startServing(answer.start().getBlockStart(request.position()), answer.holePolicy());
+        openCursor(current.getNextCopyOffset());
+        listener.onCopyFound(answer.start());
+        sendHistory(current);
+    }
+
+    private void sendHistory(CopyScan current) {
+        sentHistoryId = current.getHistoryId();
+        listener.onCopyHistory(requireNonNull(state).history(), sentHistoryId);
     }
 
     private void deliverRecords(CopyScan current) {
+        if (current.getHistoryId() != sentHistoryId) {
+            sendHistory(current);
+        }
         LogPosition previous = current.getPosition();
         List<LogBatch> batches = new ArrayList<>();
         boolean atEnd = scanBatches(current, batch -> current.readBatch(batch, batches));
         if (atEnd && current.isInLastSegment()) {
-            current.finishSegment();
+            current.passTrailingMarkers();
             if (current.getPosition().offset() >= current.getOriginEnd().offset()) {
                 caughtUpNanos = Math.max(caughtUpNanos, requireNonNull(state).caughtUpNanos());
             }
@@ -300,7 +338,7 @@ final class CopyReader implements LogCursor, LogListener {
         }
         if (current.getStatus() == CopyScan.Status.REFUSED) {
             endStream(true);
-        } else if (atEnd && !(awaitsAppends() && current.isInLastSegment())) {
+        } else if (atEnd && !(awaitsAppends(requireNonNull(state)) && current.isInLastSegment())) {
             endStream(false);
         }
     }

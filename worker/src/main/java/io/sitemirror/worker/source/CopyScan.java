@@ -1,10 +1,7 @@
 package io.sitemirror.worker.source;
 
-import static java.util.Objects.requireNonNull;
-
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.client.OriginPosition;
-import io.sitemirror.worker.feed.CopyRequest;
 import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
@@ -18,59 +15,98 @@ import java.util.List;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Reads one segment of a copy in log order, and accepts only the records that provably continue the target's copy.
- * docs/data-lane.md lists the rules. It has no I/O.
- */
+/** Reads one segment of a copy in log order: up to an origin position, and then its records in origin coordinates. It has no I/O. */
 final class CopyScan {
     enum Status {
-        /** The scan has not reached the first record at or after the target's position. */
+        /** The scan has not reached the first record at or after the position. */
         LOCATING,
-        /** The copy continues the target's. */
+        /** That record is the next one. */
+        LOCATED,
         SERVING,
-        /** The next record is also the origin's next one, so the copy holds nothing that the origin has lost there. */
-        SAME_AS_ORIGIN,
-        /** The next record cannot be proved to be the target's next one. */
+        /** The next record cannot be proved to follow the previous one. */
         REFUSED
     }
 
-    private final CopyRequest request;
+    /** Why a copy has no record in a range of origin offsets. */
+    enum Hole {
+        /** The origin had none either. */
+        NONE,
+        /** The copy's cleaner may have removed records that later ones supersede. */
+        COMPACTED,
+        /** The map was rebuilt from headers, which do not tell a loss from markers. */
+        UNPROVEN,
+        /** The copy's retention has deleted the records, or the segment starts after them. */
+        TRIMMED,
+        /** The origin had deleted them before they were copied. */
+        DELETED_AT_ORIGIN
+    }
+
+    /** What a segment has at the offset of the target's last record. */
+    enum Match {
+        EQUAL,
+        DIFFERENT,
+        /** The record may have been removed, or cannot be compared. */
+        UNKNOWN
+    }
+
+    /**
+     * What a segment has around the position.
+     *
+     * @param predecessor the last record before it
+     * @param next the first record at or after it, or null at the segment's end
+     * @param hole the range from the position up to {@code next}, or else to the segment's end
+     */
+    record Finding(
+            Match match,
+            @Nullable OriginHeader predecessor,
+            @Nullable RecordFingerprint next,
+            Hole hole) {}
+
+    private final @Nullable RecordFingerprint lastRecord;
     private final boolean compacted;
     private final Segment segment;
     private final CopiedBatchFilter filter;
     private OffsetMap map;
     private Status status = Status.LOCATING;
     private long nextCopyOffset;
+    private long logStartOffset;
+
+    /** The copy offset after the previous record, or one that precedes the scan if there was none. */
+    private long holeStartOffset;
 
     /** Whether every copy offset since the previous record or the segment's start has been seen. */
     private boolean contiguous;
 
-    /** The last record below the target's position. */
+    private @Nullable Match match;
     private @Nullable OriginHeader predecessor;
-
-    private boolean hasLastRecord;
-
+    private @Nullable RecordFingerprint next;
+    private BiPredicate<Hole, Long> mayPassHole = (hole, endOffset) -> false;
+    private boolean skipsEarlierRecords;
     private int leaderEpoch;
     private long nextOriginOffset;
 
-    CopyScan(CopyRequest request, boolean compacted, OffsetMap map, Segment segment, long startOffset) {
-        this.request = request;
+    /** The scan starts at the copy offset {@code startOffset}, and compares {@code lastRecord} if it passes that. */
+    CopyScan(
+            OffsetMap map,
+            Segment segment,
+            long startOffset,
+            OriginPosition position,
+            @Nullable RecordFingerprint lastRecord,
+            boolean compacted) {
+        this.lastRecord = lastRecord;
         this.compacted = compacted;
         this.map = map;
         this.segment = segment;
         filter = new CopiedBatchFilter(() -> this.map);
         nextCopyOffset = startOffset;
         contiguous = startOffset == segment.copyOffset();
-        leaderEpoch = request.position().leaderEpoch();
-        nextOriginOffset = request.position().offset();
+        holeStartOffset = contiguous ? startOffset : startOffset - 1;
+        leaderEpoch = position.leaderEpoch();
+        nextOriginOffset = position.offset();
     }
 
     Status getStatus() {
         return status;
-    }
-
-    Segment getSegment() {
-        return segment;
     }
 
     long getNextCopyOffset() {
@@ -89,16 +125,29 @@ final class CopyScan {
         return valid;
     }
 
+    /** Locates the first record that has a later timestamp than the target's last one. */
+    void skipEarlierRecords() {
+        skipsEarlierRecords = true;
+    }
+
+    void setLogStartOffset(long offset) {
+        logStartOffset = offset;
+    }
+
     boolean isInLastSegment() {
         return getSegmentIndex() == map.segments().size() - 1;
     }
 
     long getCopyEndOffset() {
-        return CopySegments.getCopyEndOffset(map, getSegmentIndex());
+        return map.getSegmentEndOffset(getSegmentIndex());
     }
 
     OriginPosition getOriginEnd() {
         return map.getSegmentEnd(getSegmentIndex());
+    }
+
+    long getHistoryId() {
+        return map.segments().get(getSegmentIndex()).historyId();
     }
 
     /** Passes the copy offsets below {@code copyOffset}, which compaction or retention has removed. */
@@ -109,17 +158,35 @@ final class CopyScan {
         }
     }
 
-    /** Reads {@code batch} up to the first record at or after the target's position, which is examined but not passed. */
+    /** Reads {@code batch} up to the first record at or after the position, which is examined but not passed. */
     void locateInBatch(LogBatch batch) {
         scanBatch(batch, (record, header) -> {
-            if (header.offset() < nextOriginOffset) {
+            compareLastRecord(record, header);
+            if (header.offset() < nextOriginOffset
+                    || (skipsEarlierRecords && lastRecord != null && record.timestamp() <= lastRecord.timestamp())) {
                 predecessor = header;
-                hasLastRecord |= RecordFingerprint.of(header, record).equals(request.lastRecord());
                 return true;
             }
-            status = judgeFirstRecord(record, header);
+            next = RecordFingerprint.of(header, record);
+            status = map.mayContainRecord(record.offset(), header) ? Status.LOCATED : Status.REFUSED;
             return false;
         });
+    }
+
+    /** Requires the status {@link Status#LOCATED}, or that the scan is at the segment's end. */
+    Finding getFinding() {
+        long endOffset =
+                next == null ? getOriginEnd().offset() : next.coordinates().offset();
+        return new Finding(
+                match == null ? Match.UNKNOWN : match, predecessor, next, findHole(nextOriginOffset, endOffset));
+    }
+
+    /** Continues at {@code position}. {@code holePolicy} gets each later hole and the origin offset that ends it. */
+    void startServing(OriginPosition position, BiPredicate<Hole, Long> holePolicy) {
+        status = Status.SERVING;
+        leaderEpoch = position.leaderEpoch();
+        nextOriginOffset = position.offset();
+        mayPassHole = holePolicy;
     }
 
     /** Adds the accepted records of {@code batch} to {@code output}, as batches in origin coordinates. */
@@ -141,15 +208,13 @@ final class CopyScan {
         runs.forEach(run -> output.add(run.createBatch(batch, runs.size())));
     }
 
-    /** Handles the end of the last segment, where a following stream starts or passes the origin's trailing markers. */
-    void finishSegment() {
+    /** Passes the origin's markers that follow the last record of the last segment. */
+    void passTrailingMarkers() {
         OriginPosition end = getOriginEnd();
-        if (status == Status.LOCATING) {
-            status = continuesTarget() ? Status.SERVING : Status.REFUSED;
-        } else if (end.offset() > nextOriginOffset
+        if (end.offset() > nextOriginOffset
                 && end.leaderEpoch() >= leaderEpoch
                 && !map.progress().endsWithLoss()
-                && provesEmptyRange(end.offset(), nextCopyOffset)) {
+                && findHole(nextOriginOffset, end.offset()) == Hole.NONE) {
             leaderEpoch = end.leaderEpoch();
             nextOriginOffset = end.offset();
         }
@@ -184,60 +249,39 @@ final class CopyScan {
     }
 
     private boolean scanRecord(LogRecord record, BiPredicate<LogRecord, OriginHeader> handler) {
+        if (record.offset() < nextCopyOffset) {
+            return true;
+        }
         OriginHeader header = OriginHeader.find(record.headers()).orElse(null);
-        if (header == null || !header.topicId().equals(request.position().topicId())) {
+        if (header == null || !header.topicId().equals(segment.start().topicId())) {
             status = Status.REFUSED;
             return false;
         }
         boolean passed = handler.test(record, header);
-        contiguous |= passed;
+        if (passed) {
+            contiguous = true;
+            holeStartOffset = record.offset() + 1;
+        }
         return passed;
     }
 
-    private Status judgeFirstRecord(LogRecord record, OriginHeader header) {
-        if (!continuesTarget() || header.leaderEpoch() < request.minLeaderEpoch()) {
-            return Status.REFUSED;
+    /** Decides {@link #match} at the first record that is not before {@link #lastRecord}. */
+    private void compareLastRecord(LogRecord record, OriginHeader header) {
+        if (match != null
+                || lastRecord == null
+                || header.offset() < lastRecord.coordinates().offset()) {
+            return;
         }
-        CopyRequest.Successor successor = request.originSuccessor();
-        if (successor != null && !isLostAtOrigin(RecordFingerprint.of(header, record), successor)) {
-            return Status.SAME_AS_ORIGIN;
+        RecordFingerprint found = RecordFingerprint.of(header, record);
+        long offset = lastRecord.coordinates().offset();
+        if (lastRecord.isInferred() || found.isInferred()) {
+            match = Match.UNKNOWN;
+        } else if (header.offset() == offset) {
+            match = found.equals(lastRecord) ? Match.EQUAL : Match.DIFFERENT;
+        } else {
+            // The origin may have compacted the record before this site read it.
+            match = compacted || findHole(offset, header.offset()) != Hole.NONE ? Match.UNKNOWN : Match.DIFFERENT;
         }
-        return isNextRecord(record, header) ? Status.SERVING : Status.REFUSED;
-    }
-
-    /** A record that the origin has merely compacted is not served, because its tombstone may be gone too. */
-    private boolean isLostAtOrigin(RecordFingerprint candidate, CopyRequest.Successor successor) {
-        if (!compacted && successor.record() != null) {
-            return !candidate.equals(successor.record());
-        }
-        if (!successor.lacksRecord(candidate)) {
-            return false;
-        }
-        long firstReplacedOffset = successor.record() == null ? successor.offset() + 1 : successor.offset();
-        if (!compacted || candidate.coordinates().offset() >= firstReplacedOffset || !isInLastSegment()) {
-            return true;
-        }
-        OriginPosition epochEnd = map.findCopiedEpochEnd(successor.leaderEpoch() - 1, segment.copyOffset());
-        return epochEnd != null && epochEnd.offset() > successor.offset();
-    }
-
-    private boolean continuesTarget() {
-        RecordFingerprint lastRecord = request.lastRecord();
-        if (lastRecord != null) {
-            // The origin may have compacted later records before the target passed them. Only one of another leader
-            // epoch can belong to another history.
-            return hasLastRecord
-                    && requireNonNull(predecessor).leaderEpoch()
-                            == lastRecord.coordinates().leaderEpoch();
-        }
-        if (leaderEpoch == OriginPosition.UNKNOWN_EPOCH) {
-            return true;
-        }
-        if (request.minLeaderEpoch() > OriginPosition.UNKNOWN_EPOCH) {
-            // The target has returned to a point of divergence. An earlier record would follow an earlier divergence.
-            return predecessor == null && (contiguous || segment.start().offset() == nextOriginOffset);
-        }
-        return predecessor == null || predecessor.leaderEpoch() <= leaderEpoch;
     }
 
     private boolean isNextRecord(LogRecord record, OriginHeader header) {
@@ -245,15 +289,30 @@ final class CopyScan {
             return false;
         }
         return header.offset() == nextOriginOffset
-                || (provesEmptyRange(header.offset(), record.offset())
+                || (mayPassHole.test(findHole(nextOriginOffset, header.offset()), header.offset())
                         && map.mayContainRecord(record.offset(), header));
     }
 
-    private boolean provesEmptyRange(long endOriginOffset, long copyOffset) {
-        return contiguous
-                && map.provesEmptyRange(
-                        new OriginPosition(request.position().topicId(), leaderEpoch, nextOriginOffset),
-                        endOriginOffset,
-                        copyOffset);
+    /** Classifies the given origin offsets, which lie between the previous record and {@link #nextCopyOffset}. */
+    private Hole findHole(long startOffset, long endOffset) {
+        if (endOffset <= startOffset) {
+            return Hole.NONE;
+        }
+        if (startOffset < segment.start().offset()
+                || (!contiguous && (!compacted || logStartOffset > holeStartOffset))) {
+            return Hole.TRIMMED;
+        }
+        if (map.losses().stream()
+                .anyMatch(loss -> loss.copyOffset() >= segment.copyOffset()
+                        && loss.copyOffset() <= nextCopyOffset
+                        && loss.gap().end().topicId().equals(segment.start().topicId())
+                        && loss.gap().start().offset() < endOffset
+                        && loss.gap().end().offset() > startOffset)) {
+            return Hole.DELETED_AT_ORIGIN;
+        }
+        if (nextCopyOffset < map.completeFromOffset()) {
+            return Hole.UNPROVEN;
+        }
+        return contiguous ? Hole.NONE : Hole.COMPACTED;
     }
 }

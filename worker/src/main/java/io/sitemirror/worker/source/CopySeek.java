@@ -48,7 +48,7 @@ final class CopySeek implements LogListener, Cancellable {
         this.onResult = onResult;
         filter = new CopiedBatchFilter(() -> map);
         startOffset = map.segments().get(segmentIndex).copyOffset();
-        endOffset = CopySegments.getCopyEndOffset(map, segmentIndex);
+        endOffset = map.getSegmentEndOffset(segmentIndex);
         for (OffsetRange range : map.progress().ranges()) {
             if (range.copyOffset() < startOffset || range.copyOffset() >= endOffset) {
                 continue;

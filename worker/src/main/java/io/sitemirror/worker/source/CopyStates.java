@@ -1,6 +1,7 @@
 package io.sitemirror.worker.source;
 
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.history.OriginHistory;
 import io.sitemirror.worker.offsetsync.map.OffsetMap;
 import io.sitemirror.worker.runtime.Cancellable;
 import java.util.ArrayList;
@@ -24,7 +25,10 @@ public final class CopyStates {
      * @param queuedEnd the position after the records that the writer is about to append to the last segment, or null
      */
     public record State(
-            OffsetMap map, long caughtUpNanos, @Nullable OriginPosition queuedEnd) {}
+            OffsetMap map,
+            OriginHistory history,
+            long caughtUpNanos,
+            @Nullable OriginPosition queuedEnd) {}
 
     private final Map<TopicIdPartition, Supplier<State>> writers = new HashMap<>();
     private final Map<TopicIdPartition, List<Consumer<State>>> watchers = new HashMap<>();

@@ -2,11 +2,16 @@ package io.sitemirror.worker.source;
 
 import static java.util.Objects.requireNonNull;
 
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.feed.CopyCodec;
 import io.sitemirror.worker.feed.CopyRequest;
+import io.sitemirror.worker.feed.CopyStart;
 import io.sitemirror.worker.feed.FeedProtocol;
 import io.sitemirror.worker.feed.OtherLastRecord;
 import io.sitemirror.worker.feed.PayloadWriter;
 import io.sitemirror.worker.feed.RecordFingerprint;
+import io.sitemirror.worker.history.HistoryCodec;
+import io.sitemirror.worker.history.OriginHistory;
 import io.sitemirror.worker.kafka.TopicIds;
 import io.sitemirror.worker.kafka.fetch.GuardedLogReader;
 import io.sitemirror.worker.kafka.fetch.LogChunk;
@@ -128,7 +133,7 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
         unvalidatedRecord = subscribe.hasLastRecord()
                 ? RecordFingerprint.fromProto(partition.topicId(), subscribe.getLastRecord())
                 : null;
-        copyRequest = subscribe.hasCopy() ? CopyRequest.fromProto(subscribe) : null;
+        copyRequest = subscribe.hasCopy() ? CopyCodec.decodeRequest(subscribe) : null;
         activityNanos = context.scheduler().getNanoTime();
         FeedPosition start = subscribe.getPosition();
         buffer = new StreamBuffer(id, new LogPosition(start.getLeaderEpoch(), start.getOffset()), this::onInvalidBatch);
@@ -233,9 +238,7 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
             if (!copy.topicId().equals(copyTopicId)) {
                 onCopyEnd(false);
             }
-        } else if (partition.partition() >= copy.partitionCount()
-                // An adopted prefix has no origin headers, so only a copied record shows where the target is.
-                || (request.lastRecord() == null && copy.adoptedPrefixes().containsKey(partition.partition()))) {
+        } else if (partition.partition() >= copy.partitionCount()) {
             onCopyEnd(false);
         } else {
             state = State.OPENING;
@@ -255,7 +258,9 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
 
     /** Returns true once per interval while the stream waits for a broker, the catalog, or a copy's writer. */
     boolean takeStallReport(long nowNanos) {
-        if (!(state == State.NOT_EXPORTED || state == State.OPENING || (state == State.FETCHING && !isCopy()))
+        if (!(state == State.NOT_EXPORTED
+                        || state == State.OPENING
+                        || (state == State.FETCHING && (copyRequest == null || !copyRequest.follow())))
                 || nowNanos - FeedProtocol.STALL_INTERVAL_NANOS
                         < Math.max(activityNanos, cursor == null ? Long.MIN_VALUE : cursor.getCaughtUpNanos())) {
             return false;
@@ -355,13 +360,31 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
     }
 
     @Override
-    public void onCopyFound() {
+    public void onCopyFound(CopyStart start) {
+        OriginPosition position =
+                start.getBlockStart(requireNonNull(copyRequest).position());
         sendEvent(
-                FeedEvent.newBuilder().setCopyFound(FeedEvent.CopyFound.getDefaultInstance()), buffer.getEndPosition());
+                FeedEvent.newBuilder().setCopyFound(start.toProto()),
+                new LogPosition(position.leaderEpoch(), position.offset()));
         backlog.onOpen();
         lagging = true;
         cursor = copyReader;
         pauseFetching();
+    }
+
+    @Override
+    public void onCopyHistory(OriginHistory copyHistory, long segmentHistoryId) {
+        sendEvent(
+                FeedEvent.newBuilder()
+                        .setCopyHistory(FeedEvent.CopyHistory.newBuilder()
+                                .setHistory(HistoryCodec.encodeHistory(copyHistory))
+                                .setSegmentHistoryId(segmentHistoryId)),
+                buffer.getEndPosition());
+    }
+
+    @Override
+    public void onCopySearched() {
+        activityNanos = context.scheduler().getNanoTime();
     }
 
     @Override

@@ -57,7 +57,8 @@ public class SimulatedOffsetSyncs implements SyncTopic, LeaderEpochs {
         this.problems = problems;
         store = new SyncStore(process, reader, this, catalog, problems);
         epochMonitor = new EpochMonitor(process, reader, this);
-        histories = new HistoryAssigner(process, reader, this, store.getHistories(), catalog);
+        histories =
+                new HistoryAssigner(process, reader, this, store.getHistories(), catalog, cluster.createIdGenerator());
         translator = new SiteTranslator(
                 process,
                 reader,

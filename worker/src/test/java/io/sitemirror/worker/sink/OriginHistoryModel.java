@@ -43,6 +43,12 @@ final class OriginHistoryModel {
         /** The checked records and their ancestors. */
         final BitSet passedNumbers = new BitSet();
 
+        /** The records that the copy's retention or cleaner has removed. */
+        final BitSet removedNumbers = new BitSet();
+
+        /** The records that the copy has passed while their only holder was unreachable. */
+        final BitSet excusedNumbers = new BitSet();
+
         long nextOffset;
     }
 
@@ -56,6 +62,10 @@ final class OriginHistoryModel {
 
     private final Set<Integer> deletedNumbers = new HashSet<>();
     private final Set<Integer> compactedNumbers = new HashSet<>();
+
+    /** The records that the cleaner of a copy has removed. */
+    private final BitSet supersededNumbers = new BitSet();
+
     private final Map<String, Copy> copiesBySite = new HashMap<>();
     private final ThreeSiteFixture sites;
     private final int partition;
@@ -73,12 +83,40 @@ final class OriginHistoryModel {
         return partition;
     }
 
+    OriginHeader getCoordinates(int number) {
+        return records.get(number).coordinates();
+    }
+
     int getRecordCount() {
         return records.size();
     }
 
-    Set<Integer> getCompactedNumbers() {
-        return compactedNumbers;
+    /** Removes the records that the cleaner of any site has removed for a later one with their key. */
+    void removeSupersededNumbers(BitSet numbers) {
+        compactedNumbers.forEach(numbers::clear);
+        numbers.andNot(supersededNumbers);
+    }
+
+    void removeExcusedNumbers(ThreeSiteFixture.Site site, BitSet numbers) {
+        numbers.andNot(readCopy(site).excusedNumbers);
+    }
+
+    /** Excuses {@code site} for the records that only {@code peer} holds, and returns whether there are any. */
+    boolean excuseRecords(ThreeSiteFixture.Site site, ThreeSiteFixture.Site peer) {
+        BitSet passed = getHeldNumbers(peer);
+        getCopiedNumbers(site).forEach(passed::clear);
+        getOriginNumbers().forEach(passed::clear);
+        readCopy(site).excusedNumbers.or(passed);
+        return !passed.isEmpty();
+    }
+
+    /** Returns the records that the copy at {@code site} holds now. */
+    BitSet getHeldNumbers(ThreeSiteFixture.Site site) {
+        Copy copy = readCopy(site);
+        BitSet numbers = new BitSet();
+        copy.numbers.forEach(numbers::set);
+        numbers.andNot(copy.removedNumbers);
+        return numbers;
     }
 
     /** Returns the records that the origin can serve. */
@@ -154,34 +192,35 @@ final class OriginHistoryModel {
         getOriginLog().compact(record -> compactedNumbers.contains(getNumber(record)));
     }
 
-    /** Returns whether compaction has removed the first record of a leader epoch of the current history. */
-    boolean hasCompactedEpochStart() {
-        return history.stream()
-                .filter(compactedNumbers::contains)
-                .map(records::get)
-                .anyMatch(record -> record.parent() != NO_PARENT
-                        && records.get(record.parent()).coordinates().leaderEpoch()
-                                != record.coordinates().leaderEpoch());
-    }
-
-    /** Returns whether {@code peer} has passed the last record of {@code target} after the origin had compacted it. */
-    boolean lacksCompactedLastRecord(ThreeSiteFixture.Site peer, ThreeSiteFixture.Site target) {
-        List<Integer> targetNumbers = getCopiedNumbers(target);
-        List<Integer> peerNumbers = getCopiedNumbers(peer);
-        int lastNumber = targetNumbers.isEmpty() ? NO_PARENT : targetNumbers.get(targetNumbers.size() - 1);
-        return compactedNumbers.contains(lastNumber)
-                && !peerNumbers.contains(lastNumber)
-                && peerNumbers.stream().anyMatch(number -> number > lastNumber);
-    }
-
     void compactCopy(ThreeSiteFixture.Site site) {
-        var unused = getCopiedNumbers(site);
-        site.getLog(partition).compactByKey();
+        supersededNumbers.or(removeFromCopy(site, site.getLog(partition)::compactByKey));
     }
 
     void trimCopy(ThreeSiteFixture.Site site, long offset) {
-        var unused = getCopiedNumbers(site);
-        site.getLog(partition).deleteRecordsBefore(offset);
+        removeFromCopy(site, () -> site.getLog(partition).deleteRecordsBefore(offset));
+    }
+
+    /** Returns the records that {@code removal} has removed. */
+    private BitSet removeFromCopy(ThreeSiteFixture.Site site, Runnable removal) {
+        BitSet removed = getHeldNumbers(site);
+        removal.run();
+        SimulatedLog log = site.getLog(partition);
+        log.getBatches(log.getStartOffset(), Integer.MAX_VALUE).stream()
+                .filter(batch -> batch.producerId() >= 0)
+                .flatMap(batch -> batch.readRecords().stream())
+                .filter(record -> record.offset() >= log.getStartOffset())
+                .forEach(record -> removed.clear(getNumber(record)));
+        readCopy(site).removedNumbers.or(removed);
+        return removed;
+    }
+
+    /** Returns whether a copy may lack a record although it has a later one of the same history. */
+    private boolean maySkip(int number) {
+        return compactedNumbers.contains(number)
+                || deletedNumbers.contains(number)
+                || supersededNumbers.get(number)
+                || (!history.contains(number)
+                        && copiesBySite.values().stream().anyMatch(copy -> copy.removedNumbers.get(number)));
     }
 
     /** Follows the deletion or recreation of the origin topic. */
@@ -221,11 +260,7 @@ final class OriginHistoryModel {
                     ancestor != NO_PARENT && !copy.passedNumbers.get(ancestor);
                     ancestor = records.get(ancestor).parent()) {
                 copy.passedNumbers.set(ancestor);
-                checkRule(
-                        allowsSkips || compactedNumbers.contains(ancestor) || deletedNumbers.contains(ancestor),
-                        site,
-                        "is skipped",
-                        ancestor);
+                checkRule(allowsSkips || maySkip(ancestor), site, "is skipped", ancestor);
             }
         }
         copy.uncheckedRecords.clear();
@@ -233,8 +268,14 @@ final class OriginHistoryModel {
 
     private void checkRule(boolean satisfied, ThreeSiteFixture.Site site, String violation, int number) {
         if (!satisfied) {
-            throw new AssertionError("Record %d %s in partition %d at %s: %s"
-                    .formatted(number, violation, partition, site.name, getCopiedNumbers(site)));
+            throw new AssertionError("Record %d %s %s in partition %d at %s: %s"
+                    .formatted(
+                            number,
+                            number == ABORTED ? "" : getCoordinates(number),
+                            violation,
+                            partition,
+                            site.name,
+                            getCopiedNumbers(site)));
         }
     }
 

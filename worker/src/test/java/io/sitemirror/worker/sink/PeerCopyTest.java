@@ -7,7 +7,11 @@ import io.sitemirror.client.OriginPartition;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.feed.CopyListener;
 import io.sitemirror.worker.feed.CopyRequest;
+import io.sitemirror.worker.feed.CopyStart;
+import io.sitemirror.worker.feed.OriginState;
 import io.sitemirror.worker.feed.RecordBlock;
+import io.sitemirror.worker.feed.TargetCopy;
+import io.sitemirror.worker.history.OriginHistory;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.kafka.produce.ProduceBatch;
 import io.sitemirror.worker.sink.status.PartitionProblems;
@@ -16,6 +20,7 @@ import io.sitemirror.worker.status.Problem;
 import io.sitemirror.worker.testing.SimulatedLog;
 import io.sitemirror.worker.testing.TestConfigs;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -175,12 +180,102 @@ class PeerCopyTest {
     }
 
     @Test
-    void stopsAtAHoleThatThePeersCleanerHasMade() {
+    void passesTheRecordsThatThePeersCleanerHasRemoved() {
         lagHarbor(() -> IntStream.range(0, 20).forEach(index -> partition.appendRecords(1)));
-        var unused = partition.getCopiedNumbers(sites.east);
-        sites.east.getLog(0).compact(record -> SinkFixture.decodeHeader(record).offset() == 12);
+        partition.compactCopy(sites.east);
+
         loseNorth(10_000);
-        assertHarborHas(12);
+
+        assertThat(partition.getCopiedNumbers(sites.harbor))
+                .containsExactly(0, 1, 2, 3, 4, 15, 18, 19, 20, 21, 22, 23, 24);
+        assertThat(sites.harbor.getProblemKinds()).containsOnly("origin_worker_unreachable");
+    }
+
+    @Test
+    void waitsForTheOriginIfThePeersCleanerMayHaveRemovedATombstone() {
+        lagHarbor(() -> IntStream.range(0, 20).forEach(index -> partition.appendRecords(1)));
+
+        sites.harbor.setTombstoneRetention(Duration.ofSeconds(30));
+        sites.advanceMillis(40_000);
+        partition.compactCopy(sites.east);
+
+        loseNorth(10_000);
+        assertHarborHas(5);
+        assertThat(sites.harbor.getProblemKinds()).contains(LongerCopyReporter.LONGER_COPY_AT_PEER);
+
+        sites.harbor.declareOriginLost();
+        sites.advanceMillis(15_000);
+        assertThat(partition.getCopiedNumbers(sites.harbor)).endsWith(4, 15, 18, 19, 20, 21, 22, 23, 24);
+    }
+
+    @Test
+    void passesWhatThePeerHasDeletedOnceTheOriginIsDeclaredLost() {
+        lagHarbor(() -> IntStream.range(0, 20).forEach(index -> partition.appendRecords(1)));
+        partition.trimCopy(sites.east, sites.east.getLog(0).getEndOffset() - 2);
+        loseNorth(10_000);
+        assertHarborHas(5);
+
+        partition.startNewTopic();
+        sites.harbor.declareOriginLost();
+        sites.advanceMillis(15_000);
+
+        assertThat(partition.getCopiedNumbers(sites.harbor)).containsExactly(0, 1, 2, 3, 4, 23, 24);
+        assertThat(sites.harbor.getProblemKinds())
+                .contains("offsets_deleted")
+                .doesNotContain(LongerCopyReporter.LONGER_COPY_AT_PEER);
+    }
+
+    @Test
+    void learnsOfADivergenceAndARecreationFromThePeer() {
+        lagHarbor(() -> {
+            IntStream.range(0, 10).forEach(index -> partition.appendRecords(1));
+            sites.advanceMillis(1_000);
+            partition.loseTail(8, false);
+            partition.appendRecords(5);
+            sites.advanceMillis(5_000);
+            sites.createOriginTopic();
+            partition.startNewTopic();
+            partition.appendRecords(5);
+            sites.east.receiveTopicList();
+        });
+
+        loseNorth(10_000);
+
+        assertHarborHas(25);
+        assertThat(sites.harbor.getProblemKinds())
+                .contains(PartitionProblems.ORIGIN_DIVERGED, PartitionProblems.ORIGIN_RECREATED);
+    }
+
+    @Test
+    void leavesAPeerWhoseBrokersFailDuringItsStream() {
+        sites.network.setRate("east", "harbor", 20_000);
+        lagHarbor(() -> IntStream.range(0, 1_500).forEach(index -> partition.appendRecords(50)));
+        sites.advanceMillis(30_000);
+        partition.loseTail(5, false);
+        partition.appendRecords(1);
+        sites.heal(sites.east, sites.harbor);
+        sites.heal(sites.north, sites.harbor);
+        for (int stepCount = 0;
+                stepCount < 1_000 && partition.getCopiedNumbers(sites.harbor).size() == 5;
+                stepCount++) {
+            sites.advanceMillis(10);
+        }
+
+        sites.east.getLog(0).setHealth(SimulatedLog.Health.LEADERLESS);
+        sites.advanceMillis(120_000);
+
+        assertThat(partition.getCopiedNumbers(sites.harbor))
+                .hasSizeBetween(7, 75_000)
+                .endsWith(75_005);
+    }
+
+    @Test
+    void waitsForTheOriginAtRecordsThatThePeerHasDeleted() {
+        lagHarbor(() -> IntStream.range(0, 20).forEach(index -> partition.appendRecords(1)));
+        partition.trimCopy(sites.east, sites.east.getLog(0).getEndOffset() - 2);
+
+        loseNorth(10_000);
+        assertHarborHas(5);
         assertThat(sites.harbor.getProblemKinds()).contains(LongerCopyReporter.LONGER_COPY_AT_PEER);
 
         sites.network.healAll();
@@ -192,7 +287,7 @@ class PeerCopyTest {
     /** Without its stored map, East has only its headers, which show the same for a loss and for an aborted transaction. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void leavesALossOfThePeerToTheOriginsReport(boolean mapIsRebuilt) {
+    void passesALossOfThePeerOnlyIfItsMapHasIt(boolean mapIsRebuilt) {
         lagHarbor(() -> partition.appendRecords(5));
         sites.isolate(sites.east);
         sites.advanceMillis(4_000);
@@ -206,7 +301,7 @@ class PeerCopyTest {
             sites.east.restartWithoutOffsetSyncs();
         }
         loseNorth(20_000);
-        assertHarborHas(10);
+        assertThat(partition.getCopiedNumbers(sites.harbor)).hasSize(mapIsRebuilt ? 10 : 15);
 
         sites.network.healAll();
         sites.advanceMillis(3_000);
@@ -285,10 +380,19 @@ class PeerCopyTest {
                 .subscribe(
                         "east",
                         new OriginPartition("north", ThreeSiteFixture.TOPIC, 0),
-                        new CopyRequest(start, null, -1, null, true),
+                        new CopyRequest(
+                                start,
+                                TargetCopy.createEmpty(true),
+                                new OriginState(OriginState.Verdict.NONE, null, null, null),
+                                true,
+                                true,
+                                true),
                         new CopyListener() {
                             @Override
-                            public void onFound() {
+                            public void onHistory(OriginHistory history, long segmentHistoryId) {}
+
+                            @Override
+                            public void onFound(CopyStart copyStart) {
                                 throw new AssertionError("East has accepted a subscription of the origin");
                             }
 

@@ -133,6 +133,7 @@ final class ThreeSiteFixture implements AutoCloseable {
         final ObservableValue<MirrorConfig> config = new ObservableValue<>(CONFIG);
         final ProblemRegistry problems = new ProblemRegistry();
         final Worker[] workers;
+        private final long createdMs = simulation.getCurrentTimeMillis();
         private int generation;
 
         Site(String name) {
@@ -155,9 +156,24 @@ final class ThreeSiteFixture implements AutoCloseable {
             OriginTopic origin = exported != null
                     ? exported
                     : catalog.get().remoteTopics().get(COPY).origin();
-            RemoteTopic copy = new RemoteTopic(
-                            origin, COPY, getLog(0).getTopicId(), partitionCount, 1_000, exported != null)
-                    .withHistory(new CopyHistory(true, 0, simulation.getCurrentTimeMillis()));
+            setCopy(origin, exported != null);
+        }
+
+        /** Updates the catalog as after the move of North to {@code lost-sites}. */
+        void declareOriginLost() {
+            setCopy(catalog.get().remoteTopics().get(COPY).origin(), false);
+        }
+
+        void setTombstoneRetention(Duration retention) {
+            OriginTopic origin = catalog.get().remoteTopics().get(COPY).origin();
+            Map<String, String> configs =
+                    Map.of("cleanup.policy", cleanupPolicy, "delete.retention.ms", Long.toString(retention.toMillis()));
+            setCopy(new OriginTopic("north", TOPIC, origin.topicId(), partitionCount, configs), true);
+        }
+
+        private void setCopy(OriginTopic origin, boolean exported) {
+            RemoteTopic copy = new RemoteTopic(origin, COPY, getLog(0).getTopicId(), partitionCount, 1_000, exported)
+                    .withHistory(new CopyHistory(true, 0, createdMs));
             catalog.set(new TopicCatalog(true, Map.of(), Map.of(COPY, copy), Map.of()));
         }
 

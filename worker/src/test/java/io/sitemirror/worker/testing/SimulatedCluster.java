@@ -33,6 +33,7 @@ public final class SimulatedCluster {
     private final SimulatedBrokers brokers = new SimulatedBrokers(this);
     private final ManualScheduler simulation;
     private final Random random;
+    private int idGeneratorCount;
     private Duration producerExpiration = Duration.ofDays(1);
     private Duration reportedIdExpiration = Duration.ofDays(7);
     private Duration maxBatchDelay = Duration.ofMinutes(11);
@@ -250,5 +251,10 @@ public final class SimulatedCluster {
 
     private Duration drawDelay() {
         return Duration.ofNanos(100_000 + random.nextInt(3_000_000));
+    }
+
+    /** Returns a reproducible source of IDs, which does not change the cluster's delays. */
+    public Random createIdGenerator() {
+        return new Random(31 * simulation.getNanoTime() + idGeneratorCount++);
     }
 }

@@ -28,6 +28,7 @@ import io.sitemirror.worker.runtime.ThreadPriority;
 import io.sitemirror.worker.status.ProblemRegistry;
 import io.sitemirror.worker.topic.TopicCatalog;
 import io.sitemirror.worker.topic.admin.InternalTopics;
+import java.security.SecureRandom;
 import java.util.concurrent.CompletableFuture;
 
 /** A worker's offset syncs: one store and index, shared by its sinks and translators. Thread-safe. */
@@ -62,7 +63,12 @@ public final class OffsetSyncs implements AutoCloseable {
         topic = new BrokerSyncTopic(eventLoop, logClients.producer(), internalTopics);
         store = new SyncStore(eventLoop, logClients.reader(), topic, catalog, problems);
         histories = new HistoryAssigner(
-                eventLoop, logClients.reader(), new MetadataLeaderEpochs(eventLoop), store.getHistories(), catalog);
+                eventLoop,
+                logClients.reader(),
+                new MetadataLeaderEpochs(eventLoop),
+                store.getHistories(),
+                catalog,
+                new SecureRandom());
         histories.start();
         eventLoop.execute(() -> eventLoop.getBrokerClient().getOutageDetector().setListener(histories::onOutageEnded));
     }

@@ -13,7 +13,6 @@ import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.runtime.Scheduler;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -49,7 +48,7 @@ public final class HistoryAssigner implements OriginHistories {
     /** The partitions whose stored chain has been compared with the log since the cluster could last have been restored. */
     private final Set<TopicIdPartition> checkedPartitions = new HashSet<>();
 
-    private final RandomGenerator random = new SecureRandom();
+    private final RandomGenerator random;
     private final Scheduler scheduler;
     private final LogReader reader;
     private final LeaderEpochs leaderEpochs;
@@ -64,7 +63,9 @@ public final class HistoryAssigner implements OriginHistories {
             LogReader reader,
             LeaderEpochs leaderEpochs,
             HistoryStore store,
-            ObservableValue<TopicCatalog> catalog) {
+            ObservableValue<TopicCatalog> catalog,
+            RandomGenerator random) {
+        this.random = random;
         this.scheduler = scheduler;
         this.reader = reader;
         this.leaderEpochs = leaderEpochs;

@@ -66,6 +66,11 @@ public record Divergence(
                 : record.leaderEpoch() < reported.leaderEpoch();
     }
 
+    /** Returns whether the origin has lost the copy's end, whatever a search of the copy finds. */
+    public boolean provesLoss(boolean compacted) {
+        return otherLastRecord == null && !(compacted && mayLackOnlyTheEpoch());
+    }
+
     /**
      * A new replica learns the epochs from the batches that it fetches, so it lacks one that compaction has emptied.
      */

@@ -3,6 +3,7 @@ package io.sitemirror.worker.sink.divergence;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.feed.OtherLastRecord;
 import io.sitemirror.worker.feed.RecordFingerprint;
+import io.sitemirror.worker.offsetsync.PartitionRecorder;
 import io.sitemirror.worker.runtime.Cancellable;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -24,6 +25,9 @@ public final class DivergenceResolver implements Cancellable {
     public interface Subscriber {
         @Nullable
         RecordFingerprint getLastRecord();
+
+        /** Returns whether the copy's records before {@code position} have a history ID that the origin's chain lacks. */
+        boolean hasLostHistoryId(OriginPosition position, PartitionRecorder recorder);
 
         /** Continues at the same position, which later subscriptions validate by {@code record}. */
         void acceptLastRecord(OtherLastRecord record, boolean verified);
@@ -115,7 +119,9 @@ public final class DivergenceResolver implements Cancellable {
         boolean verified = other.fingerprint().equals(copied)
                 || other.fingerprint().equals(copy.fencedLastRecord())
                 || other.getOffset() < scope.recorder().getStreamStartOffset();
-        if (verified || mayHaveBeenRemoved(other, copied)) {
+        // After a restore, a record that cannot be compared is copied again.
+        if (verified
+                || (mayHaveBeenRemoved(other, copied) && !subscriber.hasLostHistoryId(position, scope.recorder()))) {
             beforeResolution.run();
             subscriber.acceptLastRecord(other, verified);
         } else {

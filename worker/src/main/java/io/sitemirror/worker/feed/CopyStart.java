@@ -1,0 +1,48 @@
+package io.sitemirror.worker.feed;
+
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.proto.FeedEvent;
+import java.net.ProtocolException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What lies between a target's position and the first block of a peer's stream.
+ *
+ * @param restart where another topic or history starts, or null if the stream continues the target's
+ * @param lossEnd the end of the offsets that follow, which neither the origin nor the peer can send; or null
+ */
+public record CopyStart(
+        @Nullable OriginPosition restart, @Nullable OriginPosition lossEnd) {
+    /** Decodes the answer to a request for the records after {@code position}. */
+    static CopyStart fromProto(FeedEvent.CopyFound message, OriginPosition position) throws ProtocolException {
+        OriginPosition restart = message.hasRestart()
+                ? CopyCodec.decodePoint(message.getRestart()).toOriginPosition()
+                : null;
+        OriginPosition start = restart == null ? position : restart;
+        OriginPosition lossEnd =
+                message.hasLossEnd() ? CopyCodec.decodePosition(start.topicId(), message.getLossEnd()) : null;
+        if (lossEnd != null && lossEnd.offset() <= start.offset()) {
+            throw new ProtocolException("A peer's loss ends at " + lossEnd + ", expected an offset after " + start);
+        }
+        return new CopyStart(restart, lossEnd);
+    }
+
+    public FeedEvent.CopyFound toProto() {
+        FeedEvent.CopyFound.Builder message = FeedEvent.CopyFound.newBuilder();
+        if (restart != null) {
+            message.setRestart(CopyCodec.encodePoint(restart));
+        }
+        if (lossEnd != null) {
+            message.setLossEnd(CopyCodec.encodePosition(lossEnd));
+        }
+        return message.build();
+    }
+
+    /** Returns where the first block starts, given the target's {@code position}. */
+    public OriginPosition getBlockStart(OriginPosition position) {
+        if (lossEnd != null) {
+            return lossEnd;
+        }
+        return restart == null ? position : restart;
+    }
+}

@@ -1,0 +1,155 @@
+package io.sitemirror.worker.source;
+
+import static io.sitemirror.worker.history.HistoryEntry.NO_ID;
+import static io.sitemirror.worker.history.OriginHistory.UNKNOWN_OFFSET;
+
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.feed.OriginState;
+import io.sitemirror.worker.feed.TargetCopy;
+import io.sitemirror.worker.history.HistoryEntry;
+import io.sitemirror.worker.history.HistoryPosition;
+import io.sitemirror.worker.history.OriginHistory;
+import io.sitemirror.worker.offsetsync.map.OffsetMap;
+import java.util.BitSet;
+import java.util.List;
+
+/** What history IDs prove about the segments of a local copy, which are named by index, and a target's copy. */
+final class CopyLineage {
+    private final OffsetMap map;
+    private final TargetCopy target;
+    private final OriginHistory localHistory;
+
+    /** Whether two IDs for the same start of a leader epoch count as different histories. */
+    private final boolean prefersRepeats;
+
+    /** The segments that have another record in place of the target's last one. */
+    private final BitSet differingIndexes = new BitSet();
+
+    /** The entries of both sites. */
+    private final OriginHistory history;
+
+    CopyLineage(OffsetMap map, OriginHistory localHistory, TargetCopy target, boolean prefersRepeats) {
+        this.prefersRepeats = prefersRepeats;
+        this.map = map;
+        this.target = target;
+        this.localHistory = localHistory;
+        history = localHistory.addEntries(target.history().listEntries(), localHistory.getHeadId());
+    }
+
+    /** Records that a comparison of records has contradicted the segment's IDs, if those show the target's last record. */
+    void markDifferent(int index, HistoryPosition lastRecordEnd) {
+        differingIndexes.set(index, !lacksPosition(index, lastRecordEnd));
+    }
+
+    boolean isDifferent(int index) {
+        return differingIndexes.get(index);
+    }
+
+    /** Returns whether the segment's history leads to {@code position}, if it is extended that far. */
+    boolean hasPosition(int index, HistoryPosition position) {
+        long commonEnd = findCommonEnd(index, position);
+        return commonEnd != UNKNOWN_OFFSET
+                && commonEnd
+                        == Math.min(position.offset(), map.getSegmentEnd(index).offset());
+    }
+
+    /** Returns whether the segment's chain has the ID of {@code position}, which also applies if its last records have none. */
+    boolean hasEntry(int index, HistoryPosition position) {
+        List<HistoryEntry> chain = history.listChain(map.segments().get(index).historyId());
+        int entryIndex = chain.stream().map(HistoryEntry::id).toList().indexOf(position.historyId());
+        return entryIndex >= 0
+                && (entryIndex == chain.size() - 1 || chain.get(entryIndex + 1).startOffset() >= position.offset());
+    }
+
+    boolean lacksPosition(int index, HistoryPosition position) {
+        return findCommonEnd(index, position) != UNKNOWN_OFFSET && !hasPosition(index, position);
+    }
+
+    /** Returns the offset up to which the target has passed the segment's history, or {@link OriginHistory#UNKNOWN_OFFSET}. */
+    long findPassedEnd(int index) {
+        List<HistoryPosition> ends = target.segmentEnds();
+        // The origin may not have confirmed the position of a segment without records.
+        return ends.subList(0, target.segmentHasRecord() ? ends.size() : Math.max(0, ends.size() - 1)).stream()
+                .mapToLong(end -> findCommonEnd(index, end))
+                .max()
+                .orElse(UNKNOWN_OFFSET);
+    }
+
+    OriginPosition findPosition(int index, long offset) {
+        return history.findChainPosition(
+                map.segments().get(index).historyId(), map.getSegmentEnd(index).topicId(), offset);
+    }
+
+    /** Returns whether the segment has records that the origin replaced by {@code successor} or earlier. */
+    boolean isReplacedBy(int index, OriginState.Successor successor) {
+        HistoryEntry entry =
+                history.findRecordEntry(target.history().getHeadId(), successor.leaderEpoch(), Long.MAX_VALUE);
+        long commonEnd = entry == null
+                ? UNKNOWN_OFFSET
+                : findCommonEnd(
+                        index,
+                        new HistoryPosition(entry.topicId(), entry.leaderEpoch(), Long.MAX_VALUE, entry.id()),
+                        true);
+        return commonEnd != UNKNOWN_OFFSET
+                && commonEnd <= successor.offset()
+                && commonEnd < map.getSegmentEnd(index).offset();
+    }
+
+    /**
+     * Returns a positive number if the segment ends in a later history than the target's last record, a negative one if
+     * in an earlier history, and 0 if the IDs do not show that.
+     */
+    int compareWithLastRecord(int index) {
+        HistoryEntry local = history.findEntry(identifyEnd(index).historyId());
+        HistoryEntry remote = history.findEntry(target.lastRecordHistoryId());
+        if (local == null || remote == null) {
+            return 0;
+        }
+        if (isAncestor(remote, local) != isAncestor(local, remote)) {
+            return isAncestor(remote, local) ? 1 : -1;
+        }
+        // The origin orders two histories once a site has told it the lost one, and then tells that site the order.
+        boolean ordered =
+                localHistory.findEntry(remote.id()) != null || target.history().findEntry(local.id()) != null;
+        if (!ordered) {
+            return 0;
+        }
+        return local.incarnation() != remote.incarnation()
+                ? Integer.compare(local.incarnation(), remote.incarnation())
+                : Integer.compare(local.leaderEpoch(), remote.leaderEpoch());
+    }
+
+    private boolean isAncestor(HistoryEntry ancestor, HistoryEntry entry) {
+        return history.listChain(entry.id()).contains(ancestor);
+    }
+
+    /** A segment that ends with a loss has no leader epoch there. */
+    private HistoryPosition identifyEnd(int index) {
+        OriginPosition end = map.getSegmentEnd(index);
+        return map.identifyPosition(history, index, end.leaderEpoch() < 0 ? findPosition(index, end.offset()) : end);
+    }
+
+    /** Unlike {@link OriginHistory#findCommonEnd}, this never decides by leader epochs. */
+    private long findCommonEnd(int index, HistoryPosition position) {
+        return findCommonEnd(index, position, prefersRepeats);
+    }
+
+    private long findCommonEnd(int index, HistoryPosition position, boolean separatesEqualStarts) {
+        HistoryPosition end = identifyEnd(index);
+        if (differingIndexes.get(index) || end.historyId() == NO_ID || position.historyId() == NO_ID) {
+            return UNKNOWN_OFFSET;
+        }
+        List<HistoryEntry> first = history.listChain(end.historyId());
+        List<HistoryEntry> second = history.listChain(position.historyId());
+        if (first.stream().noneMatch(second::contains)) {
+            return UNKNOWN_OFFSET;
+        }
+        // A backup can have an epoch's first records without its ID, after which the same records have two IDs.
+        boolean ambiguous = first.stream()
+                .filter(entry -> !second.contains(entry))
+                .anyMatch(entry -> second.stream()
+                        .anyMatch(other -> other.leaderEpoch() == entry.leaderEpoch()
+                                && other.startOffset() == entry.startOffset()));
+        return ambiguous && !separatesEqualStarts ? UNKNOWN_OFFSET : history.findCommonEnd(end, position);
+    }
+}

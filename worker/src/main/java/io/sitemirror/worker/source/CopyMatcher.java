@@ -1,0 +1,548 @@
+package io.sitemirror.worker.source;
+
+import static io.sitemirror.worker.history.OriginHistory.UNKNOWN_OFFSET;
+import static java.util.Objects.requireNonNull;
+
+import io.sitemirror.client.OriginHeader;
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.feed.CopyRequest;
+import io.sitemirror.worker.feed.CopyStart;
+import io.sitemirror.worker.feed.OriginState;
+import io.sitemirror.worker.feed.OriginState.Verdict;
+import io.sitemirror.worker.feed.RecordFingerprint;
+import io.sitemirror.worker.feed.TargetCopy;
+import io.sitemirror.worker.history.HistoryPosition;
+import io.sitemirror.worker.history.OriginHistory;
+import io.sitemirror.worker.offsetsync.map.OffsetMap;
+import io.sitemirror.worker.source.CopyScan.Finding;
+import io.sitemirror.worker.source.CopyScan.Hole;
+import io.sitemirror.worker.source.CopyScan.Match;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides where a local copy continues a target's. It finds the <em>anchor</em>, the segment that has the target's last
+ * record, and offers the rest of that segment and then the later ones. docs/peer-copies.md lists the rules. It has no
+ * I/O: the caller scans for each {@link Probe}.
+ */
+final class CopyMatcher {
+    enum Purpose {
+        /** Is the segment the anchor? */
+        ANCHOR,
+        /** May it be the anchor, although it no longer has the record, and no ID proves that? */
+        ASSUMED_ANCHOR,
+        /** The target lacks the segment from the position on. */
+        RECORDS,
+        /** So it seems by leader epochs, which the first record must confirm. */
+        RECORDS_BY_EPOCHS,
+        /** It lacks them, but only the first record's timestamp shows whether they follow its last one. */
+        RECORDS_IF_LATER,
+        /** Which record is the first one that was written after the target's last? */
+        LATER_RECORD
+    }
+
+    /** Asks for the records around {@code position} in the segment {@code index}. */
+    record Probe(Purpose purpose, int index, OriginPosition position) {
+        boolean comparesLastRecord() {
+            return purpose == Purpose.ANCHOR || purpose == Purpose.ASSUMED_ANCHOR;
+        }
+    }
+
+    /** {@code holePolicy} gets each hole of the stream, and the origin offset that ends it. */
+    record Answer(CopyStart start, BiPredicate<Hole, Long> holePolicy) {}
+
+    private final Deque<Probe> probes = new ArrayDeque<>();
+
+    private final OffsetMap map;
+    private final CopyLineage lineage;
+    private final boolean compacted;
+    private final CopyRequest request;
+    private final TargetCopy target;
+    private final OriginState origin;
+    private final OriginPosition position;
+
+    /** The target has passed the offsets up to this one, or the anchor has no record there. */
+    private long passedOffset;
+
+    /** Whether the later segments follow the target's position, and not only its last record. */
+    private boolean followsPosition;
+
+    /** Whether {@link #addUnanchoredProbes} is due after the last probe for an anchor. */
+    private boolean unanchored;
+
+    private boolean hasUnservedRecords;
+
+    CopyMatcher(OffsetMap map, OriginHistory history, boolean compacted, CopyRequest request) {
+        this.map = map;
+        this.compacted = compacted;
+        this.request = request;
+        target = request.target();
+        origin = request.origin();
+        position = request.position();
+        passedOffset = position.offset();
+        lineage = new CopyLineage(map, history, target, isTopicGone());
+        RecordFingerprint lastRecord = target.lastRecord();
+        if (lastRecord == null) {
+            followsPosition = true;
+            addFirstRecordProbes();
+        } else {
+            addAnchorProbes(lastRecord.coordinates());
+            unanchored = true;
+        }
+    }
+
+    /** Returns null if the copy has nothing more to offer. */
+    @Nullable
+    Probe takeProbe() {
+        if (probes.isEmpty() && unanchored) {
+            unanchored = false;
+            addUnanchoredProbes();
+        }
+        return probes.poll();
+    }
+
+    /** Returns whether the copy holds records that the target may lack, after {@link #takeProbe} has returned null. */
+    boolean hasUnservedRecords() {
+        return hasUnservedRecords;
+    }
+
+    /** Ends the search at records whose order cannot be proved. */
+    void refuse() {
+        finish();
+        hasUnservedRecords = true;
+    }
+
+    /** Returns how the stream starts at the scan's position, or null if the next probe must decide. */
+    @Nullable
+    Answer judgeFinding(Probe probe, Finding finding) {
+        if (probe.purpose() == Purpose.LATER_RECORD) {
+            OriginHeader predecessor = finding.predecessor();
+            OriginPosition start = predecessor == null ? getStart(probe.index()) : predecessor.getNextPosition();
+            if (finding.next() != null && (isTopicGone() || isReplacedBefore(probe.index(), start.offset()))) {
+                probes.addFirst(new Probe(Purpose.RECORDS, probe.index(), start));
+            }
+            return null;
+        }
+        return probe.comparesLastRecord() ? judgeAnchor(probe, finding) : judgeRecords(probe, finding);
+    }
+
+    private void addFirstRecordProbes() {
+        IntStream ofTopic = listSegments().filter(index -> hasTopic(index, position.topicId()));
+        if (!target.startsAtEarliest()) {
+            // Nothing relates a start position to the lost tail of an earlier segment.
+            ofTopic.filter(index -> getStart(index).offset() <= position.offset() || isFirstOfTopic(index))
+                    .max()
+                    .ifPresent(index -> probes.add(new Probe(Purpose.RECORDS_BY_EPOCHS, index, position)));
+        } else if (origin.verdict() == Verdict.ACCEPTED) {
+            ofTopic.findFirst().ifPresent(this::addSegmentProbes);
+        } else {
+            addSegmentProbes(0);
+        }
+    }
+
+    private void addAnchorProbes(OriginHeader lastRecord) {
+        OriginPosition start = target.segmentHasRecord() ? position : lastRecord.getNextPosition();
+        listSegments()
+                .filter(index -> mayContainRecord(index, lastRecord))
+                .forEach(index -> probes.addFirst(new Probe(Purpose.ANCHOR, index, start)));
+    }
+
+    /** The target may be ahead in a history that the origin has lost, and that this copy has left earlier. */
+    private void addUnanchoredProbes() {
+        for (int index = 0; index < map.segments().size(); index++) {
+            if (isOfLaterTopic(index) && (!hasUnservedRecords || origin.verdict() == Verdict.GONE)) {
+                addSegmentProbes(index);
+                hasUnservedRecords = false;
+                return;
+            }
+            Probe probe = createForkProbe(index);
+            addProbe(probe);
+            boolean relevant = hasTopic(index, position.topicId()) ? isLastOfTopic(index) : isLast(index);
+            hasUnservedRecords |= probe == null && relevant && mayLackSegment(index);
+        }
+    }
+
+    /** Returns a probe for a segment of the target's topic that does not continue the target's last record, or null. */
+    private @Nullable Probe createForkProbe(int index) {
+        if (!hasTopic(index, position.topicId())) {
+            return null;
+        }
+        long passedEnd = lineage.findPassedEnd(index);
+        if (passedEnd == UNKNOWN_OFFSET) {
+            if (!target.segmentHasRecord() && getStart(index).offset() == position.offset() && !isTopicGone()) {
+                return new Probe(Purpose.RECORDS_BY_EPOCHS, index, position);
+            }
+            return (isLastOfTopic(index) ? isTopicGone() && mayLackSegment(index) : isPositionLost())
+                    ? new Probe(Purpose.LATER_RECORD, index, getStart(index))
+                    : null;
+        }
+        boolean follows = lineage.compareWithLastRecord(index) > 0
+                || (target.segmentHasRecord() && lineage.hasPosition(index, requireNonNull(target.getLastRecordEnd())));
+        if (passedEnd >= map.getSegmentEnd(index).offset() || !(follows || isPositionLost())) {
+            return null;
+        }
+        return createProbe(
+                follows ? Purpose.RECORDS : Purpose.RECORDS_IF_LATER, index, lineage.findPosition(index, passedEnd));
+    }
+
+    /** Timestamps are the last evidence of an order. They count only if the origin cannot give a better one. */
+    private boolean isPositionLost() {
+        return origin.verdict() == Verdict.DIVERGED || isTopicGone();
+    }
+
+    private boolean isTopicGone() {
+        return originLacks(position.topicId(), Long.MAX_VALUE);
+    }
+
+    private void addSegmentProbes(int firstIndex) {
+        IntStream.range(firstIndex, map.segments().size())
+                .mapToObj(this::createSegmentProbe)
+                .forEach(this::addProbe);
+    }
+
+    private @Nullable Probe createSegmentProbe(int index) {
+        OriginPosition start = getStart(index);
+        if (isFirstOfTopic(index)) {
+            start = new OriginPosition(start.topicId(), OriginPosition.UNKNOWN_EPOCH, 0);
+        }
+        long passedEnd = lineage.findPassedEnd(index);
+        return createProbe(
+                Purpose.RECORDS, index, passedEnd > start.offset() ? lineage.findPosition(index, passedEnd) : start);
+    }
+
+    private @Nullable Probe createProbe(Purpose purpose, int index, OriginPosition start) {
+        boolean sameTopic = start.topicId().equals(position.topicId());
+        if (origin.verdict() == Verdict.ACCEPTED
+                && (!sameTopic || (target.segmentHasRecord() && start.offset() < getMinContinuationOffset()))) {
+            // The origin still has the target's last record, so the segment has not replaced that.
+            return null;
+        }
+        return new Probe(purpose, index, start);
+    }
+
+    private void addProbe(@Nullable Probe probe) {
+        if (probe != null) {
+            probes.add(probe);
+        }
+    }
+
+    private @Nullable Answer judgeAnchor(Probe probe, Finding finding) {
+        int index = probe.index();
+        HistoryPosition recordEnd = requireNonNull(target.getLastRecordEnd());
+        if (finding.match() == Match.DIFFERENT) {
+            lineage.markDifferent(index, recordEnd);
+            return null;
+        }
+        if (finding.match() == Match.UNKNOWN && lineage.lacksPosition(index, recordEnd)) {
+            return null;
+        }
+        boolean identified = lineage.hasPosition(index, recordEnd)
+                || (lineage.hasEntry(index, recordEnd) && fitsEpochs(finding, recordEnd));
+        if (finding.match() == Match.UNKNOWN && probe.purpose() == Purpose.ANCHOR && !identified) {
+            // A wrong assumption cannot pass records that the origin has.
+            if (fitsEpochs(finding, recordEnd)
+                    && (origin.verdict() == Verdict.ACCEPTED
+                            || originLacks(recordEnd.topicId(), recordEnd.offset())
+                            || isReplacedBefore(index, recordEnd.offset()))) {
+                probes.addLast(new Probe(Purpose.ASSUMED_ANCHOR, index, probe.position()));
+            }
+            return null;
+        }
+        finish();
+        if (target.segmentHasRecord() && leadsToPosition(index, finding)) {
+            followsPosition = true;
+            addSegmentProbes(index + 1);
+            return offerRecords(index, position, finding, origin.verdict() == Verdict.DIVERGED);
+        }
+        if (target.segmentHasRecord() || isLast(index)) {
+            addProbe(createForkProbe(index));
+        }
+        addSegmentProbes(index + 1);
+        return null;
+    }
+
+    /** Returns whether the offsets that the target has passed after its last record are those of the anchor's history. */
+    private boolean leadsToPosition(int index, Finding finding) {
+        HistoryPosition end = target.segmentEnds().get(target.segmentEnds().size() - 1);
+        OriginHeader lastRecord = requireNonNull(target.lastRecord()).coordinates();
+        RecordFingerprint next = finding.next();
+        if (next != null && next.coordinates().leaderEpoch() < position.leaderEpoch()) {
+            return false;
+        }
+        if (position.offset() == lastRecord.offset() + 1 || lineage.hasPosition(index, end)) {
+            return true;
+        }
+        // The origin may have compacted later records before the target passed them.
+        OriginHeader predecessor = finding.predecessor();
+        if (position.leaderEpoch() != lastRecord.leaderEpoch() && lineage.lacksPosition(index, end)) {
+            return false;
+        }
+        if (predecessor == null || predecessor.offset() <= lastRecord.offset()) {
+            return true;
+        }
+        if (target.endsWithLoss()) {
+            return isLastOfTopic(index);
+        }
+        // Another leader epoch may be that of another history, which matters only if the origin still has its records.
+        return predecessor.leaderEpoch() == lastRecord.leaderEpoch()
+                || (origin.successor() != null && predecessor.leaderEpoch() <= position.leaderEpoch());
+    }
+
+    private @Nullable Answer judgeRecords(Probe probe, Finding finding) {
+        RecordFingerprint next = finding.next();
+        if (probe.purpose() == Purpose.RECORDS_IF_LATER
+                && (next == null
+                        || next.timestamp()
+                                <= requireNonNull(target.lastRecord()).timestamp())) {
+            return null;
+        }
+        if (probe.purpose() == Purpose.RECORDS_BY_EPOCHS) {
+            OriginHeader predecessor = finding.predecessor();
+            if ((next != null
+                            && next.coordinates().leaderEpoch()
+                                    < Math.max(target.minLeaderEpoch(), position.leaderEpoch()))
+                    || (predecessor != null
+                            && position.leaderEpoch() >= 0
+                            && predecessor.leaderEpoch() > position.leaderEpoch())) {
+                hasUnservedRecords |= isLast(probe.index()) && mayLackSegment(probe.index());
+                return null;
+            }
+            finish();
+            addSegmentProbes(probe.index() + 1);
+        }
+        return offerRecords(probe.index(), probe.position(), finding, false);
+    }
+
+    /**
+     * Offers the segment's records after {@code start}.
+     *
+     * @param diverged whether the origin has lost {@code start}, and thus all later records of the segment
+     */
+    private @Nullable Answer offerRecords(int index, OriginPosition start, Finding finding, boolean diverged) {
+        RecordFingerprint next = finding.next();
+        OriginPosition end = map.getSegmentEnd(index);
+        boolean continues = continuesPosition(start, next);
+        OriginPosition from = continues ? position : start;
+        long nextOffset = next == null ? end.offset() : next.coordinates().offset();
+        Hole hole = nextOffset <= from.offset() ? Hole.NONE : finding.hole();
+        OriginState.Successor successor = origin.successor();
+        if (next != null
+                && (originSends(next) || (successor != null && !isLostAtOrigin(index, next, hole, successor)))) {
+            finish();
+            return null;
+        }
+        boolean lost = diverged || (next != null && successor != null) || isReplacedBefore(index, from.offset());
+        BiPredicate<Hole, Long> mayPass = (kind, endOffset) -> kind == Hole.NONE
+                || kind == Hole.DELETED_AT_ORIGIN
+                || (kind == Hole.COMPACTED && request.acceptsCompaction())
+                || lost
+                || originLacks(end.topicId(), endOffset);
+        if (next == null && !(request.follow() && isLast(index))) {
+            if (!isLast(index) && !mayPass.test(hole, end.offset())) {
+                refuse();
+            } else if (continues && !isLoss(hole)) {
+                passedOffset = Math.max(passedOffset, end.offset());
+            }
+            return null;
+        }
+        if (!continues
+                && start.topicId().equals(position.topicId())
+                && start.offset() > position.offset()
+                && hasStarted()) {
+            if (!followsPosition) {
+                // The target has left that history at an earlier offset.
+                return null;
+            }
+            return createAnswer(null, next, Hole.TRIMMED, mayPass);
+        }
+        return createAnswer(continues ? null : start, next, hole, mayPass);
+    }
+
+    private @Nullable Answer createAnswer(
+            @Nullable OriginPosition restart,
+            @Nullable RecordFingerprint next,
+            Hole hole,
+            BiPredicate<Hole, Long> mayPass) {
+        if (next == null && isLoss(hole)) {
+            return null;
+        }
+        OriginPosition lossEnd = null;
+        if (next != null) {
+            OriginHeader record = next.coordinates();
+            if (!mayPass.test(hole, record.offset())) {
+                refuse();
+                return null;
+            }
+            lossEnd = isLoss(hole) ? new OriginPosition(record.topicId(), record.leaderEpoch(), record.offset()) : null;
+        }
+        if (!request.acceptsGap()
+                && (lossEnd != null || (restart != null && (hasStarted() || !restart.equals(position))))) {
+            refuse();
+            return null;
+        }
+        CopyStart start =
+                !hasStarted() && lossEnd != null ? new CopyStart(lossEnd, null) : new CopyStart(restart, lossEnd);
+        return new Answer(start, mayPass.and((kind, endOffset) -> !isLoss(kind)));
+    }
+
+    /** Returns whether records from {@code start} on, which begin with {@code next}, extend the target's last segment. */
+    private boolean continuesPosition(OriginPosition start, @Nullable RecordFingerprint next) {
+        return hasStarted()
+                && start.topicId().equals(position.topicId())
+                && start.offset() >= getMinContinuationOffset()
+                && start.offset() <= passedOffset
+                && (next == null
+                        || (next.coordinates().offset() >= position.offset()
+                                && next.coordinates().leaderEpoch() >= position.leaderEpoch()));
+    }
+
+    private long getMinContinuationOffset() {
+        RecordFingerprint lastRecord = target.lastRecord();
+        if (lastRecord == null) {
+            return 0;
+        }
+        return target.segmentHasRecord() ? lastRecord.coordinates().offset() + 1 : target.segmentStartOffset();
+    }
+
+    private boolean originSends(RecordFingerprint record) {
+        OriginPosition start = origin.start();
+        return start != null
+                && start.topicId().equals(record.coordinates().topicId())
+                && record.coordinates().offset() >= start.offset();
+    }
+
+    /** Returns whether the origin is known to have no record of {@code topicId} below {@code endOffset}. */
+    private boolean originLacks(Uuid topicId, long endOffset) {
+        OriginPosition start = origin.start();
+        if (origin.verdict() == Verdict.GONE
+                || (start != null && (!start.topicId().equals(topicId) || endOffset <= start.offset()))) {
+            return true;
+        }
+        boolean passedByLoss = target.endsWithLoss() || (target.lastRecord() == null && hasStarted());
+        return (listSegments().anyMatch(index -> hasTopic(index, topicId))
+                        && !hasTopic(map.segments().size() - 1, topicId))
+                || (passedByLoss && topicId.equals(position.topicId()) && endOffset <= position.offset());
+    }
+
+    /** Returns whether a later segment shows that the origin has lost the segment's records from {@code offset} on. */
+    private boolean isReplacedBefore(int index, long offset) {
+        return IntStream.range(index + 1, map.segments().size())
+                .anyMatch(later -> hasTopic(later, getStart(index).topicId())
+                        && getStart(later).offset() <= offset);
+    }
+
+    /** A record that the origin has merely compacted is not served, because its tombstone may be gone too. */
+    private boolean isLostAtOrigin(int index, RecordFingerprint candidate, Hole hole, OriginState.Successor successor) {
+        if (candidate.equals(successor.record())) {
+            return false;
+        }
+        if ((!compacted && successor.record() != null && hole == Hole.NONE) || lineage.isReplacedBy(index, successor)) {
+            return true;
+        }
+        if (!successor.lacksRecord(candidate)) {
+            return false;
+        }
+        long firstReplacedOffset = successor.record() == null ? successor.offset() + 1 : successor.offset();
+        if (!compacted || candidate.coordinates().offset() >= firstReplacedOffset || !isLast(index)) {
+            return true;
+        }
+        OriginPosition epochEnd = map.findCopiedEpochEnd(
+                successor.leaderEpoch() - 1, map.segments().get(index).copyOffset());
+        return epochEnd != null && epochEnd.offset() > successor.offset();
+    }
+
+    /** Returns whether the segment's topic has replaced the target's. */
+    private boolean isOfLaterTopic(int index) {
+        Uuid topicId = getStart(index).topicId();
+        if (topicId.equals(position.topicId())) {
+            return isFirstOfTopic(index)
+                    && !topicId.equals(
+                            requireNonNull(target.lastRecord()).coordinates().topicId())
+                    && target.segmentEnds().stream()
+                                    .filter(end -> end.topicId().equals(topicId))
+                                    .count()
+                            == 1;
+        }
+        return !target.hasTopic(topicId)
+                && (topicId.equals(origin.newTopicId())
+                        || lineage.compareWithLastRecord(index) > 0
+                        || IntStream.range(0, index).anyMatch(earlier -> hasTopic(earlier, position.topicId())));
+    }
+
+    private boolean mayLackSegment(int index) {
+        OriginPosition end = map.getSegmentEnd(index);
+        long passedEnd = lineage.findPassedEnd(index);
+        if (lineage.compareWithLastRecord(index) < 0
+                || end.offset() == getStart(index).offset()) {
+            return false;
+        }
+        return passedEnd != UNKNOWN_OFFSET
+                ? passedEnd < end.offset()
+                : target.segmentEnds().stream()
+                        .noneMatch(held -> !lineage.isDifferent(index)
+                                && held.topicId().equals(end.topicId())
+                                && held.offset() >= end.offset()
+                                && (held.leaderEpoch() >= end.leaderEpoch() || held.leaderEpoch() < 0));
+    }
+
+    private boolean mayContainRecord(int index, OriginHeader record) {
+        OriginPosition end = map.getSegmentEnd(index);
+        return hasTopic(index, record.topicId())
+                && (getStart(index).offset() <= record.offset() || isFirstOfTopic(index))
+                && record.offset() < end.offset()
+                && (record.leaderEpoch() <= end.leaderEpoch() || end.leaderEpoch() == OriginPosition.UNKNOWN_EPOCH);
+    }
+
+    private static boolean fitsEpochs(Finding finding, HistoryPosition recordEnd) {
+        OriginHeader predecessor = finding.predecessor();
+        RecordFingerprint next = finding.next();
+        return (predecessor == null
+                        || predecessor.offset() >= recordEnd.offset()
+                        || predecessor.leaderEpoch() <= recordEnd.leaderEpoch())
+                && (next == null || next.coordinates().leaderEpoch() >= recordEnd.leaderEpoch());
+    }
+
+    private static boolean isLoss(Hole hole) {
+        return hole == Hole.TRIMMED || hole == Hole.DELETED_AT_ORIGIN;
+    }
+
+    private void finish() {
+        probes.clear();
+        unanchored = false;
+        hasUnservedRecords = false;
+    }
+
+    private boolean hasStarted() {
+        return !target.segmentEnds().isEmpty();
+    }
+
+    private IntStream listSegments() {
+        return IntStream.range(0, map.segments().size());
+    }
+
+    private OriginPosition getStart(int index) {
+        return map.segments().get(index).start();
+    }
+
+    private boolean hasTopic(int index, Uuid topicId) {
+        return getStart(index).topicId().equals(topicId);
+    }
+
+    private boolean isLast(int index) {
+        return index == map.segments().size() - 1;
+    }
+
+    private boolean isFirstOfTopic(int index) {
+        return IntStream.range(0, index)
+                .noneMatch(earlier -> hasTopic(earlier, getStart(index).topicId()));
+    }
+
+    private boolean isLastOfTopic(int index) {
+        return IntStream.range(index + 1, map.segments().size())
+                .noneMatch(later -> hasTopic(later, getStart(index).topicId()));
+    }
+}

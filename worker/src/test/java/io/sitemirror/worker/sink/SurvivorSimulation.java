@@ -1,0 +1,337 @@
+package io.sitemirror.worker.sink;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sitemirror.worker.sink.ThreeSiteFixture.Site;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+
+/**
+ * Checks P2, P3 and P8 under faults. In each episode one copy falls behind the other, the origin goes dark, and it
+ * returns in some state or is declared lost.
+ */
+final class SurvivorSimulation implements AutoCloseable {
+    private static final int PARTITION_COUNT = 2;
+    private static final int EPISODE_COUNT = 3;
+    private static final long CONVERGENCE_TIMEOUT_MS = 90_000;
+    private static final boolean TRACE = Boolean.getBoolean("simulation.trace");
+    private static final List<Outcome> OUTCOMES = List.of(Outcome.values());
+
+    private enum Outcome {
+        STAYS_DARK,
+        INTACT,
+        LOST_TAIL,
+        RESTORED,
+        RETENTION,
+        RECREATED,
+        EMPTY
+    }
+
+    final ThreeSiteFixture sites;
+    private final Random random;
+    private final boolean compacted;
+    private final boolean assignsHistoryIds;
+    private final List<Site> survivors;
+    private final List<OriginHistoryModel> partitions;
+    private boolean startedLate;
+    private boolean delaysRequests;
+    private boolean hasCompacted;
+    private boolean hasLostTail;
+    private boolean hasTrimmed;
+    private boolean hasPassedUnasked;
+
+    SurvivorSimulation(Random random) {
+        this.random = random;
+        compacted = random.nextInt(4) == 0;
+        assignsHistoryIds = random.nextInt(4) > 0;
+        sites = new ThreeSiteFixture(
+                random, PARTITION_COUNT, compacted ? "compact,delete" : "delete", assignsHistoryIds);
+        survivors = List.of(sites.east, sites.harbor);
+        partitions = IntStream.range(0, PARTITION_COUNT)
+                .mapToObj(index -> new OriginHistoryModel(sites, index))
+                .toList();
+        sites.network.setRate("east", "harbor", 2_000L << random.nextInt(8));
+        sites.network.setRate("harbor", "east", 2_000L << random.nextInt(8));
+    }
+
+    @Override
+    public void close() {
+        sites.close();
+    }
+
+    void runEpisodes() {
+        trace("compacted=" + compacted + ", assignsHistoryIds=" + assignsHistoryIds);
+        startedLate = random.nextInt(3) == 0;
+        sites.advanceMillis(startedLate ? 0 : 2_000);
+        boolean lags = false;
+        for (int episode = 0; episode < EPISODE_COUNT; episode++) {
+            delaysRequests = random.nextInt(3) == 0;
+            if (!lags) {
+                createLag();
+            }
+            startedLate = false;
+            Outcome outcome = OUTCOMES.get(random.nextInt(OUTCOMES.size()));
+            trace("origin is dark, and will be " + outcome);
+            healSurvivors();
+            sites.isolate(sites.north);
+            runSteps(random.nextInt(40), false, true);
+            endFaults();
+            if (outcome == Outcome.STAYS_DARK && keepOriginDark()) {
+                return;
+            }
+            // The origin then fails again before one survivor has learnt of its state.
+            lags = episode < EPISODE_COUNT - 1 && outcome != Outcome.EMPTY && random.nextInt(4) == 0;
+            returnOrigin(outcome, lags ? List.of(survivors.get(random.nextInt(2))) : survivors);
+            if (!lags) {
+                waitForConvergence(true);
+                healSurvivors();
+            }
+            if (outcome == Outcome.EMPTY) {
+                sites.createOriginTopic();
+                survivors.forEach(Site::receiveTopicList);
+            }
+        }
+    }
+
+    private void createLag() {
+        runSteps(startedLate ? 0 : random.nextInt(10), true, false);
+        Site lagging = survivors.get(random.nextInt(2));
+        trace(lagging.name + " lags");
+        if (random.nextInt(4) == 0) {
+            sites.cut(sites.north, lagging);
+        } else {
+            sites.isolate(lagging);
+        }
+        runSteps(10 + random.nextInt(20), true, false);
+    }
+
+    /** Returns whether the origin has been declared lost. Until then, a copy may wait visibly where only that is safe. */
+    private boolean keepOriginDark() {
+        if (!advanceUntilEqual(false)) {
+            trace("a copy waits: " + describeMissingRecords(false));
+            assertThat(hasTrimmed || hasPassedUnasked || (hasCompacted && !assignsHistoryIds))
+                    .as("a reason to wait for the origin; %s", describeMissingRecords(false))
+                    .isTrue();
+            survivors.stream()
+                    .filter(site -> partitions.stream()
+                            .anyMatch(partition ->
+                                    !findMissingRecords(partition, site, false).isEmpty()))
+                    .forEach(site -> assertThat(site.getProblemKinds())
+                            .as("problems; %s", describeMissingRecords(false))
+                            .contains(LongerCopyReporter.LONGER_COPY_AT_PEER));
+        }
+        checkCopies();
+        if (random.nextInt(3) > 0) {
+            return false;
+        }
+        trace("origin is declared lost");
+        partitions.forEach(OriginHistoryModel::startNewTopic);
+        survivors.forEach(Site::declareOriginLost);
+        waitForConvergence(false);
+        return true;
+    }
+
+    private void returnOrigin(Outcome outcome, List<Site> reachedSites) {
+        if (random.nextInt(reachedSites.size() == 1 ? 2 : 6) == 0) {
+            trace("the survivors are cut from each other");
+            sites.cut(sites.east, sites.harbor);
+        }
+        if (outcome == Outcome.RECREATED) {
+            sites.createOriginTopic();
+        } else if (outcome == Outcome.EMPTY) {
+            sites.deleteOriginTopic();
+        }
+        sites.north.restartWorker(0, () -> partitions.forEach(partition -> damageOrigin(partition, outcome)));
+        sites.north.assignShards(0);
+        boolean reverses = reachedSites.size() > 1 && random.nextBoolean();
+        for (Site site : reverses ? List.of(sites.harbor, sites.east) : reachedSites) {
+            trace("origin returns to " + site.name);
+            sites.heal(sites.north, site);
+            runSteps(random.nextInt(3), outcome != Outcome.EMPTY, false);
+            site.receiveTopicList();
+        }
+        runSteps(random.nextInt(reachedSites.size() == 1 ? 40 : 20), outcome != Outcome.EMPTY, false);
+        endFaults();
+    }
+
+    private void damageOrigin(OriginHistoryModel partition, Outcome outcome) {
+        if (outcome == Outcome.RECREATED || outcome == Outcome.EMPTY) {
+            partition.startNewTopic();
+            return;
+        }
+        long offset = random.nextLong(partition.getOriginLog().getEndOffset() + 1);
+        trace("offset " + offset + " of " + partition.getOriginLog().getEndOffset());
+        if (outcome == Outcome.LOST_TAIL || outcome == Outcome.RESTORED) {
+            hasLostTail = true;
+            partition.loseTail(offset, outcome == Outcome.RESTORED);
+        } else {
+            partition.getOriginLog().electLeader();
+            if (outcome == Outcome.RETENTION) {
+                partition.deleteRecordsBefore(offset);
+            }
+        }
+    }
+
+    /** Unless {@code cutsSurvivors}, each survivor keeps a reachable worker. */
+    private void runSteps(int stepCount, boolean writes, boolean cutsSurvivors) {
+        survivors.forEach(site -> site.cluster.setFaultProbability(delaysRequests ? 0.01 : 0));
+        for (int step = 0; step < stepCount; step++) {
+            OriginHistoryModel partition = partitions.get(random.nextInt(PARTITION_COUNT));
+            if (writes) {
+                writeToOrigin(partition);
+            }
+            injectFault(partition, cutsSurvivors);
+            sites.advanceMillis(1 + random.nextInt(500));
+        }
+        checkCopies();
+    }
+
+    private void writeToOrigin(OriginHistoryModel partition) {
+        switch (random.nextInt(20)) {
+            case 0 -> partition.getOriginLog().electLeader();
+            case 1, 2, 3, 4 -> partition.appendTransaction(1 + random.nextInt(3), random.nextInt(3) > 0);
+            case 5 -> IntStream.range(0, 60).forEach(index -> partition.appendTransaction(2, index % 7 > 0));
+            case 6 -> {
+                if (compacted) {
+                    trace("origin is compacted");
+                    hasCompacted = true;
+                    partition.compactOrigin();
+                }
+            }
+            default -> partition.appendRecords(1 + random.nextInt(10));
+        }
+    }
+
+    private void injectFault(OriginHistoryModel partition, boolean cutsSurvivors) {
+        Site site = survivors.get(random.nextInt(2));
+        int workerIndex = random.nextInt(2);
+        switch (random.nextInt(50)) {
+            case 0, 1 -> {
+                trace("kill " + site.name + " " + workerIndex);
+                site.restartWorker(workerIndex, () -> {});
+                sites.advanceMillis(random.nextInt(1_500));
+                site.assignShards(random.nextInt(2), random.nextInt(2));
+            }
+            case 2 -> site.assignShards(random.nextInt(2), random.nextInt(2));
+            case 3 -> {
+                trace("pause " + site.name + " " + workerIndex);
+                site.workers[workerIndex].process().pause();
+                site.assignShards(1 - workerIndex, 1 - workerIndex);
+                sites.advanceMillis(random.nextInt(4_000));
+                site.workers[workerIndex].process().resume();
+            }
+            case 4 -> site.getLog(random.nextInt(PARTITION_COUNT)).electLeader();
+            case 5 -> {
+                if (cutsSurvivors) {
+                    trace("peer fails");
+                    sites.cut(sites.east, sites.harbor);
+                    sites.advanceMillis(random.nextInt(6_000));
+                    sites.heal(sites.east, sites.harbor);
+                }
+            }
+            case 6 -> {
+                if (compacted && random.nextBoolean()) {
+                    trace("copy at " + site.name + " is compacted");
+                    hasCompacted = true;
+                    partition.compactCopy(site);
+                }
+            }
+            case 7 -> {
+                long endOffset = site.getLog(partition.getIndex()).getEndOffset();
+                // A copy that loses its last records has limits of its own; see SinkSimulationTest.
+                if (endOffset > 300 && !hasLostTail && random.nextInt(4) == 0) {
+                    trace("copy at " + site.name + " is trimmed");
+                    hasTrimmed = true;
+                    partition.trimCopy(site, random.nextLong(endOffset - 200));
+                }
+            }
+            default -> {}
+        }
+    }
+
+    private void endFaults() {
+        survivors.forEach(site -> site.cluster.setFaultProbability(0));
+    }
+
+    /** P8 does not cover the records that a site has passed with its origin while their only holder was unreachable. */
+    private void healSurvivors() {
+        if (sites.network.areSitesConnected("east", "harbor")) {
+            return;
+        }
+        sites.heal(sites.east, sites.harbor);
+        for (Site site : survivors) {
+            for (OriginHistoryModel partition : partitions) {
+                hasPassedUnasked |= sites.network.areSitesConnected("north", site.name)
+                        && partition.excuseRecords(site, getPeer(site));
+            }
+        }
+    }
+
+    private void waitForConvergence(boolean originServes) {
+        advanceUntilEqual(originServes);
+        checkCopies();
+        assertThat(describeMissingRecords(originServes)).isEmpty();
+    }
+
+    private boolean advanceUntilEqual(boolean originServes) {
+        // A copy can still get queued records, or a repeated one, after both have first been equal.
+        int equalCount = 0;
+        for (long waitedMs = 0; waitedMs < CONVERGENCE_TIMEOUT_MS && equalCount < 3; waitedMs += 1_000) {
+            sites.advanceMillis(1_000);
+            equalCount = describeMissingRecords(originServes).isEmpty() ? equalCount + 1 : 0;
+        }
+        return equalCount > 0;
+    }
+
+    /** Returns the first violation of P8, or an empty string. */
+    private String describeMissingRecords(boolean originServes) {
+        for (OriginHistoryModel partition : partitions) {
+            for (Site site : survivors) {
+                BitSet missingNumbers = findMissingRecords(partition, site, originServes);
+                if (!missingNumbers.isEmpty()) {
+                    return "Partition %d at %s lacks %d records, first %s; compacted=%s, assignsHistoryIds=%s, problems=%s"
+                            .formatted(
+                                    partition.getIndex(),
+                                    site.name,
+                                    missingNumbers.cardinality(),
+                                    partition.getCoordinates(missingNumbers.nextSetBit(0)),
+                                    compacted,
+                                    assignsHistoryIds,
+                                    site.getProblemKinds());
+                }
+            }
+        }
+        return "";
+    }
+
+    private BitSet findMissingRecords(OriginHistoryModel partition, Site site, boolean originServes) {
+        BitSet missingNumbers = sites.network.areSitesConnected("east", "harbor")
+                ? partition.getHeldNumbers(getPeer(site))
+                : new BitSet();
+        partition.removeExcusedNumbers(site, missingNumbers);
+        if (originServes) {
+            partition.getOriginNumbers().forEach(missingNumbers::set);
+        }
+        partition.removeSupersededNumbers(missingNumbers);
+        partition.getCopiedNumbers(site).forEach(missingNumbers::clear);
+        return missingNumbers;
+    }
+
+    private Site getPeer(Site site) {
+        return site.equals(sites.east) ? sites.harbor : sites.east;
+    }
+
+    /** After a lost tail, the search for the last common record can end too early if that has been removed. */
+    private void checkCopies() {
+        partitions.forEach(partition ->
+                survivors.forEach(site -> partition.checkCopy(site, (hasCompacted || hasTrimmed) && hasLostTail)));
+    }
+
+    private void trace(String event) {
+        if (TRACE) {
+            System.out.printf("%.3f %s%n", sites.simulation.getNanoTime() / 1e9, event);
+        }
+    }
+}
