@@ -396,8 +396,10 @@ final class CopyMatcher {
                 && start.offset() >= getMinContinuationOffset()
                 && start.offset() <= passedOffset
                 && (next == null
-                        || (next.coordinates().offset() >= position.offset()
-                                && next.coordinates().leaderEpoch() >= position.leaderEpoch()));
+                        ? start.offset() >= position.offset()
+                                || (!target.segmentHasRecord() && start.offset() == target.segmentStartOffset())
+                        : next.coordinates().offset() >= position.offset()
+                                && next.coordinates().leaderEpoch() >= position.leaderEpoch());
     }
 
     private long getMinContinuationOffset() {

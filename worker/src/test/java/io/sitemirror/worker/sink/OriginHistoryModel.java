@@ -5,6 +5,7 @@ import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.kafka.produce.ProduceBatch;
+import io.sitemirror.worker.offsetsync.map.GapHeader;
 import io.sitemirror.worker.offsetsync.store.SyncTopic;
 import io.sitemirror.worker.sink.status.PartitionProblems;
 import io.sitemirror.worker.testing.SimulatedLog;
@@ -247,7 +248,7 @@ final class OriginHistoryModel {
             checkRule(number != ABORTED, site, "is aborted", number);
             Header[] headers = record.headers();
             checkRule(
-                    headers.length == 2
+                    headers.length == 1 + GapHeader.countAddedHeaders(headers)
                             && headers[0].key().equals("source")
                             && OriginHeader.find(headers)
                                     .equals(Optional.of(records.get(number).coordinates())),
