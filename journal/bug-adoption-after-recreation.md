@@ -58,3 +58,10 @@ and nothing suggests that earlier ones are missing. They copy again only if the 
 
 The probe runs again at each takeover until the partition has a copied record. It therefore waits only while `adopt-topics` is set; otherwise an idle partition could stop weeks after the migration.
 One history remains that no evidence of this kind shows: an origin that is reloaded so that an equal record, with an equal timestamp, has the same offset just below the progress, while other offsets differ.
+
+**An origin that has deleted records.** The first record was required only at offset 0, which exempted every topic with retention; an independent test lost 50 of 90 records that way.
+The estimate above overlooked that an absence is harmless if the remote topic's retention explains it. The partition now waits if the remote topic has deleted nothing, or holds both older and newer records.
+A lookup by timestamp keeps the ordinary search short.
+
+Two samples cannot show a difference between them. Comparing every record before the first append would read all of both sites while nothing is copied, at the start of each migration, so [`verify`](verify.md) does that instead.
+The copy then holds what MirrorMaker 2 left, and lacks nothing that it had before.

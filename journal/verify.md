@@ -14,3 +14,9 @@ The command sends its requests through a local worker because only workers hold 
 
 **Compacted topics.** Ignoring every absent record would make the check unable to find a loss. The origin therefore also
 returns key hashes: a record that the copy lacks is a difference unless a later record or tombstone has its key.
+
+**Adopted records** first counted as not comparable, so a remote topic that lacked 50 of 90 records passed. They have no origin offset, and may have append times.
+The origin now lists hashes of key, value and headers. Its records must be a subsequence of the adopted ones, which allows MirrorMaker 2's duplicates and aborted records, and needs no memory per record.
+After a miss the search has passed the whole prefix, so only the first is named. A compacted origin is compared by each key's last record. The cost is about 33 bytes on the link per record.
+
+**Overrides.** Any override of the retention first excused every absent record, even `-1`. An unlimited one now excuses none, and a time limit none that is younger.

@@ -1,5 +1,7 @@
 package io.sitemirror.worker.verify;
 
+import org.apache.commons.lang3.math.NumberUtils;
+import java.util.LinkedHashMap;
 import io.sitemirror.worker.config.StartPosition;
 import io.sitemirror.worker.config.TopicsConfig;
 import io.sitemirror.worker.kafka.KafkaClients;
@@ -35,6 +37,7 @@ public final class CopyVerifier {
     private static final int MAX_PENDING_RECORDS = 50_000;
     private static final long MAX_PENDING_BYTES = 256L << 20;
     private static final int MAX_ABSENT_KEYS = 10_000_000;
+    private static final int MAX_PENDING_ADOPTED_KEYS = 500_000;
 
     /** The origin site. */
     @FunctionalInterface
@@ -100,10 +103,7 @@ public final class CopyVerifier {
     /** Leaves out the copies that no longer follow their origins. */
     private Map<TopicPartition, Long> fetchOriginEndOffsets(List<CopyPartition> batch) {
         List<DigestResult> results = fetchResults(batch.stream()
-                .map(entry -> DigestRange.newBuilder()
-                        .setTopic(entry.copy().origin().name())
-                        .setPartition(entry.partition().partition())
-                        .build())
+                .map(entry -> entry.createRange().build())
                 .toList());
         return IntStream.range(0, batch.size())
                 .filter(index -> batch.get(index).copy().exported())
@@ -127,6 +127,7 @@ public final class CopyVerifier {
                         entry,
                         topics,
                         Objects.requireNonNull(ranges.get(entry.partition())).firstOffset())));
+        compareAdoptedRecords(reader, topics, batch, ranges);
         reader.readRanges(ranges, new CopyHandler());
         comparisons.forEach(
                 (partition, comparison) -> comparison.requireEndOffset(originEndOffsets.getOrDefault(partition, 0L)));
@@ -141,6 +142,100 @@ public final class CopyVerifier {
             return true;
         });
         comparisons.values().forEach(PartitionComparison::finishComparison);
+        checkOverriddenTimeLimits(topics, batch, originEndOffsets);
+    }
+
+    private void compareAdoptedRecords(
+            RangeReader reader, TopicsConfig topics, List<CopyPartition> batch, Map<TopicPartition, OffsetRange> ranges) {
+        Map<TopicPartition, AdoptedComparison> pending = new LinkedHashMap<>();
+        for (CopyPartition entry : batch) {
+            TopicPartition partition = entry.partition();
+            AdoptedPrefix prefix = entry.copy().adoptedPrefixes().get(partition.partition());
+            long logStartOffset = Objects.requireNonNull(ranges.get(partition)).firstOffset();
+            if (prefix != null
+                    && logStartOffset < prefix.copyEndOffset()
+                    && startsAtEarliest(entry, topics)
+                    && (logStartOffset == 0 || !isDeletionAllowed(entry.copy(), topics))) {
+                pending.put(
+                        partition,
+                        new AdoptedComparison(
+                                entry.createRange(),
+                                prefix,
+                                OriginDigests.MAX_LISTED_RECORDS / batch.size(),
+                                getComparison(partition).getCompactedKeys(),
+                                getComparison(partition)::setMissingAdoptedOffset));
+            }
+        }
+        while (!pending.isEmpty()) {
+            List<AdoptedComparison> listed = pending.values().stream().filter(comparison -> !comparison.isComplete()).toList();
+            DigestResponse response = fetchResponse(DigestRequest.newBuilder()
+                    .setPayloadsOnly(true)
+                    .addAllRanges(listed.stream().map(AdoptedComparison::createNextRange).toList()));
+            if (!response.getPayloadsOnly()) {
+                return;
+            }
+            for (int index = 0; index < listed.size(); index++) {
+                listed.get(index).addOriginRecords(response.getResults(index));
+            }
+            searchAdoptedRecords(reader, pending);
+            progressListener.accept(report);
+        }
+    }
+
+    private void searchAdoptedRecords(RangeReader reader, Map<TopicPartition, AdoptedComparison> pending) {
+        boolean full = pending.values().stream().mapToLong(AdoptedComparison::getPendingKeyCount).sum() > MAX_PENDING_ADOPTED_KEYS;
+        Map<TopicPartition, OffsetRange> ranges = new HashMap<>();
+        pending.forEach((partition, comparison) -> ranges.put(partition, comparison.getSearchRange(full || comparison.isComplete())));
+        reader.readRanges(ranges, (partition, record) -> Objects.requireNonNull(pending.get(partition)).matchRecord(record, hasher));
+        pending.values().forEach(comparison -> comparison.finishSearch(full || comparison.isComplete()));
+        pending.values().removeIf(AdoptedComparison::isComplete);
+    }
+
+    /** An override of only {@code retention.ms} explains no absent record that is younger than its value. */
+    private void checkOverriddenTimeLimits(
+            TopicsConfig topics, List<CopyPartition> batch, Map<TopicPartition, Long> originEndOffsets) {
+        Map<Long, List<CopyPartition>> entriesByLimit = batch.stream()
+                .filter(entry -> originEndOffsets.containsKey(entry.partition())
+                        && getComparison(entry.partition()).isStartUnknown()
+                        && entry.copy().adoptedPrefixes().isEmpty()
+                        && !entry.copy().origin().isCompacted()
+                        && startsAtEarliest(entry, topics)
+                        && getOverride(entry.copy(), topics, TopicConfig.RETENTION_BYTES_CONFIG) < 0)
+                .collect(Collectors.groupingBy(entry -> getOverride(entry.copy(), topics, TopicConfig.RETENTION_MS_CONFIG)));
+        entriesByLimit.forEach((limitMs, entries) -> {
+            DigestRequest.Builder request = DigestRequest.newBuilder()
+                    .setMinTimestampMs(System.currentTimeMillis() - limitMs + CopyRetention.TIMESTAMP_MARGIN.toMillis());
+            entries.forEach(entry -> request.addRanges(entry.createRange()
+                    .setEndOffset(Math.min(
+                            originEndOffsets.getOrDefault(entry.partition(), 0L),
+                            getComparison(entry.partition()).findFirstCopiedOffset(entry.copy().origin().topicId())))));
+            List<DigestResult> results = fetchResponse(request).getResultsList();
+            for (int index = 0; index < entries.size(); index++) {
+                if (results.get(index).hasFoundRecord()) {
+                    report.addDifference(
+                            entries.get(index).partition(),
+                            "origin offset " + results.get(index).getFoundRecord().getOffset()
+                                    + " is missing from the copy, and younger than its retention.ms");
+                }
+            }
+        });
+    }
+
+    private static boolean startsAtEarliest(CopyPartition entry, TopicsConfig topics) {
+        RemoteTopic copy = entry.copy();
+        return entry.partition().partition() >= copy.getInitialPartitionCount()
+                || (!copy.history().lateStart()
+                        && topics.getRule(copy.origin().name()).start().equals(StartPosition.EARLIEST));
+    }
+
+    /** Only an exclusion, or an override with a limit, lets a copy delete records that its origin retains. */
+    private boolean isDeletionAllowed(RemoteTopic copy, TopicsConfig topics) {
+        return !copy.exported() || CopyRetention.EXPIRY_NAMES.stream().anyMatch(name -> getOverride(copy, topics, name) >= 0);
+    }
+
+    /** Returns -1 if the limit is not overridden. */
+    private long getOverride(RemoteTopic copy, TopicsConfig topics, String name) {
+        return NumberUtils.toLong(topics.getOverrides(site, copy.origin().name()).getOrDefault(name, "").strip(), -1);
     }
 
     private PartitionComparison createComparison(CopyPartition entry, TopicsConfig topics, long logStartOffset) {
@@ -149,15 +244,10 @@ public final class CopyVerifier {
         AdoptedPrefix prefix = copy.adoptedPrefixes().get(index);
         long adoptedEndOffset = prefix == null ? 0 : prefix.copyEndOffset();
         boolean prefixDeleted = adoptedEndOffset > 0 && logStartOffset >= adoptedEndOffset;
-        boolean startsAtEarliest = index >= copy.getInitialPartitionCount()
-                || (!copy.history().lateStart()
-                        && topics.getRule(copy.origin().name()).start().equals(StartPosition.EARLIEST));
-        // Only an override or an exclusion lets a copy delete records that its origin retains.
+        boolean startsAtEarliest = startsAtEarliest(entry, topics);
         Map<String, String> overrides = topics.getOverrides(site, copy.origin().name());
-        boolean deletionAllowed =
-                !copy.exported() || CopyRetention.EXPIRY_NAMES.stream().anyMatch(overrides::containsKey);
         long firstOffset;
-        if ((prefixDeleted || logStartOffset > adoptedEndOffset) && deletionAllowed) {
+        if ((prefixDeleted || logStartOffset > adoptedEndOffset) && isDeletionAllowed(copy, topics)) {
             firstOffset = PartitionComparison.UNKNOWN_OFFSET;
         } else if (prefix != null && !(prefixDeleted && startsAtEarliest)) {
             firstOffset = prefix.originEnd().offset();
@@ -212,23 +302,28 @@ public final class CopyVerifier {
     }
 
     private List<DigestResult> fetchResults(List<DigestRange> ranges) {
+        return fetchResponse(DigestRequest.newBuilder().addAllRanges(ranges)).getResultsList();
+    }
+
+    private DigestResponse fetchResponse(DigestRequest.Builder request) {
         try {
-            DigestResponse response = origin.compareDigests(DigestRequest.newBuilder()
-                    .setVersion(DigestService.VERSION)
-                    .setOriginSite(report.getOrigin())
-                    .addAllRanges(ranges)
-                    .build());
-            if (response.getResultsCount() != ranges.size()) {
+            DigestResponse response = origin.compareDigests(
+                    request.setVersion(DigestService.VERSION).setOriginSite(report.getOrigin()).build());
+            if (response.getResultsCount() != request.getRangesCount()) {
                 throw new IOException(response.getError());
             }
-            return response.getResultsList();
+            return response;
         } catch (IOException e) {
             throw new UncheckedIOException(
                     "Cannot get digests from site " + report.getOrigin() + ": " + e.getMessage(), e);
         }
     }
 
-    private record CopyPartition(RemoteTopic copy, TopicPartition partition) {}
+    private record CopyPartition(RemoteTopic copy, TopicPartition partition) {
+        DigestRange.Builder createRange() {
+            return DigestRange.newBuilder().setTopic(copy.origin().name()).setPartition(partition.partition());
+        }
+    }
 
     private final class CopyHandler implements RangeReader.RecordHandler {
         @Override

@@ -22,7 +22,7 @@ import org.apache.kafka.common.TopicPartition;
 /** The origin's answer to one {@link DigestRequest}. */
 final class OriginDigests implements RangeReader.RecordHandler {
     /** Keeps a response, at up to 33 bytes per record, below the link's message limit. */
-    private static final int MAX_LISTED_RECORDS = 120_000;
+    static final int MAX_LISTED_RECORDS = 120_000;
 
     private static final class RangeState {
         private final DigestResult.Builder result = DigestResult.newBuilder();
@@ -41,16 +41,19 @@ final class OriginDigests implements RangeReader.RecordHandler {
 
     private final Map<TopicPartition, RangeState> exportedRanges = new HashMap<>();
     private final RecordHasher hasher = new RecordHasher();
+    private final boolean payloadsOnly;
     private int listedRecordCount;
 
-    private OriginDigests() {}
+    private OriginDigests(boolean payloadsOnly) {
+ this.payloadsOnly = payloadsOnly;
+ }
 
     /** Reads the requested ranges, but only those of {@code exportedTopics}. Blocks. */
     static DigestResponse answerRequest(
             DigestRequest request,
             Map<String, OriginTopic> exportedTopics,
             Function<IsolationLevel, RangeReader> readerFactory) {
-        OriginDigests digests = new OriginDigests();
+        OriginDigests digests = new OriginDigests(request.getPayloadsOnly());
         List<RangeState> states =
                 request.getRangesList().stream().map(RangeState::new).toList();
         for (RangeState state : states) {
@@ -78,7 +81,7 @@ final class OriginDigests implements RangeReader.RecordHandler {
                 reader.readRanges(ranges, digests);
             }
         }
-        return DigestResponse.newBuilder()
+        return DigestResponse.newBuilder().setPayloadsOnly(request.getPayloadsOnly())
                 .addAllResults(states.stream().map(RangeState::buildResult).toList())
                 .build();
     }
@@ -124,7 +127,7 @@ final class OriginDigests implements RangeReader.RecordHandler {
     @Override
     public boolean handleRecord(TopicPartition partition, LogRecord record) {
         RangeState state = Objects.requireNonNull(exportedRanges.get(partition));
-        RecordDigest recordDigest = hasher.hashRecord(record, record.offset(), Arrays.asList(record.headers()));
+        RecordDigest recordDigest = payloadsOnly ? hasher.hashPayload(record) : hasher.hashRecord(record, record.offset(), Arrays.asList(record.headers()));
         state.digest += recordDigest.getContentHash();
         if (listedRecordCount < MAX_LISTED_RECORDS) {
             listedRecordCount++;

@@ -1,5 +1,6 @@
 package io.sitemirror.worker.verify;
 
+import org.apache.kafka.common.Uuid;
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.offsetsync.map.GapHeader;
@@ -33,6 +34,8 @@ final class PartitionComparison {
     private final long adoptedEndOffset;
     private final boolean compactedByOverride;
     private final VerificationReport report;
+    private final boolean startUnknown;
+    private @Nullable OriginHeader firstHeader;
     private @Nullable OriginHeader lastHeader;
     private long firstOffset;
     private long requiredEndOffset;
@@ -46,6 +49,7 @@ final class PartitionComparison {
     /** That offset for each earlier topic ID, from which the copy continues if a restore undoes a recreation. */
     private final Map<String, Long> formerEndOffsets = new HashMap<>();
 
+    private long missingAdoptedOffset = -1;
     private long trailingOffsets;
     private boolean endsAfterOrigin;
     private boolean hasReplacedOrigin;
@@ -65,6 +69,7 @@ final class PartitionComparison {
         this.partition = partition;
         this.originTopic = originTopic;
         this.firstOffset = firstOffset;
+        startUnknown = firstOffset == UNKNOWN_OFFSET;
         this.adoptedEndOffset = adoptedEndOffset;
         this.compactedByOverride = compactedByOverride;
         this.report = report;
@@ -84,6 +89,7 @@ final class PartitionComparison {
             return;
         }
         if (lastHeader == null) {
+            firstHeader = header;
             firstOffset = Math.min(firstOffset, header.offset());
             confirmedEndOffset = firstOffset;
         } else if (!header.topicId().equals(lastHeader.topicId())) {
@@ -111,6 +117,8 @@ final class PartitionComparison {
                 return;
             }
         }
+        // A recreated origin is copied again from its start, although the progress has its topic ID.
+        missingAdoptedOffset = header.offset() == missingAdoptedOffset ? -1 : missingAdoptedOffset;
         lastHeader = header;
         pendingRecords.add(hasher.hashRecord(
                 record,
@@ -122,6 +130,23 @@ final class PartitionComparison {
     /** Extends the last range to {@code originEndOffset}, unless it is unknown where a copy without records starts. */
     void requireEndOffset(long originEndOffset) {
         requiredEndOffset = firstOffset == UNKNOWN_OFFSET ? 0 : originEndOffset;
+    }
+
+    /** Sets the first origin offset that the adopted records lack. It must precede {@link #addRecord}. */
+    void setMissingAdoptedOffset(long offset) {
+        missingAdoptedOffset = offset;
+    }
+
+    boolean isStartUnknown() {
+        return startUnknown;
+    }
+
+    /** Returns the offset of {@code topicId} below which the copy has no record, or {@link #UNKNOWN_OFFSET} if it is empty. */
+    long findFirstCopiedOffset(Uuid topicId) {
+        if (firstHeader == null) {
+            return UNKNOWN_OFFSET;
+        }
+        return firstHeader.topicId().equals(topicId) ? firstHeader.offset() : 0;
     }
 
     CompactedKeys getCompactedKeys() {
@@ -202,6 +227,9 @@ final class PartitionComparison {
         }
         unmatched.resolveAsDifferences();
         compactedKeys.reportDifferences(cause -> report.addDifference(partition, cause));
+        if (missingAdoptedOffset >= 0) {
+            report.addDifference(partition, "origin offset " + missingAdoptedOffset + " is the first that the adopted records lack");
+        }
         report.trailingOffsets += trailingOffsets;
         if (hasReplacedOrigin) {
             report.replacedTopics.add(partition.topic());

@@ -1,5 +1,6 @@
 package io.sitemirror.worker.verify;
 
+import java.util.Arrays;
 import io.sitemirror.worker.kafka.RawHeader;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.proto.RecordDigest;
@@ -25,10 +26,19 @@ final class RecordHasher {
 
     /** Hashes {@code record} with the offset and the headers that it has at its origin. */
     RecordDigest hashRecord(LogRecord record, long originOffset, List<Header> originHeaders) {
+        return hashFields(record, originOffset, record.timestamp(), originHeaders);
+    }
+
+    /** Hashes only the key, value and headers of {@code record}. */
+    RecordDigest hashPayload(LogRecord record) {
+        return hashFields(record, 0, 0, Arrays.asList(record.headers())).toBuilder().setOffset(record.offset()).build();
+    }
+
+    private RecordDigest hashFields(LogRecord record, long originOffset, long timestamp, List<Header> originHeaders) {
         long keyHash = hashKey(record.key());
         addNumber(keyHash);
         addNumber(originOffset);
-        addNumber(record.timestamp());
+        addNumber(timestamp);
         addBytes(record.value());
         for (Header header : originHeaders) {
             addBytes(ByteBuffer.wrap(RawHeader.of(header).keyBytes()));

@@ -239,12 +239,26 @@ class AdoptionAfterRecreationTest extends LinkedSinkScenario {
     void continuesAfterACleanStopIfTheOriginsFirstRecordsHaveExpired() {
         origin.appendRecords(createEarlierRecords(100));
         origin.appendRecords(createRecords(200, 100));
-        origin.deleteRecordsBefore(50);
+        origin.deleteRecordsBefore(100);
 
         runSink();
 
         assertThat(target.getCopiedHeaders(0)).hasSize(100);
         assertThat(target.problems.getProblems()).isEmpty();
+    }
+
+    /** MirrorMaker 2 continued at offset 150 of a new origin, whose first records are newer than the former one's. */
+    @ParameterizedTest
+    @CsvSource({"0, 30", "10, 0", "10, 30"})
+    void waitsIfRetentionDoesNotExplainTheAbsenceOfTheOriginsFirstRecord(long originStartOffset, long copyStartOffset) {
+        origin.appendRecords(createRecords(150, 110));
+        origin.appendRecords(createRecords(50, 120));
+        copy.appendRecords(createRecords(50, 120));
+        setPrefix(250, 120);
+        origin.deleteRecordsBefore(originStartOffset);
+        copy.deleteRecordsBefore(copyStartOffset);
+
+        assertWaitsForChoice("recopy", 200 - (int) originStartOffset);
     }
 
     @Test

@@ -137,6 +137,48 @@ class CopyVerifierIT {
         assertThat(verifyCopy("delete").isVerified()).isTrue();
     }
 
+    /** The adopted records are those of the listed origin offsets, and the progress is 4. */
+    @ParameterizedTest
+    @CsvSource({
+        "delete, 0123,",
+        "delete, 011213,",
+        "delete, 13, origin offset 0 is the first that the adopted records lack",
+        "delete, 013, origin offset 2 is the first that the adopted records lack",
+        "compact, 123,",
+        "compact, 23, origin offset 1 is missing from the copy"
+    })
+    void namesARecordThatTheAdoptedOnesLack(String cleanupPolicy, String adoptedOffsets, String expectedCause) throws Exception {
+        adoptRecords(adoptedOffsets, 4);
+        copyRecords("value", 4);
+
+        assertThat(listCauses(cleanupPolicy)).isEqualTo(Stream.ofNullable(expectedCause).toList());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"delete", "compact"})
+    void adoptedRecordsOfAFormerTopicNeedNotMatchOnceTheOriginIsCopiedAgain(String cleanupPolicy) throws Exception {
+        adoptRecords("3", 4);
+        copyRecords("value", 0, 1, 2, 3, 4);
+
+        assertThat(listCauses(cleanupPolicy)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"-1", "86400000"})
+    void overrideExcusesNoRecordThatItRetains(String retentionMs) throws Exception {
+        copyRecords("value", 0, 1, 2, 3, 4);
+        admin.deleteRecords(Map.of(copy, RecordsToDelete.beforeOffset(1))).all().get();
+        OriginTopic origin = new OriginTopic("east", topic, topicId, 1, Map.of());
+        MirrorConfig config = TestConfigs.createThreeSites(
+                "topics: {overrides: [{pattern: '.*', configs: {retention.ms: " + retentionMs + "}}]}");
+
+        assertThat(new CopyVerifier("harbor", "east", createOrigin(clients, origin), () -> true, progress -> {})
+                        .verifyCopies(clients, config.topics(), List.of(createCopy(origin)))
+                        .getDifferences())
+                .singleElement()
+                .matches(difference -> difference.cause().startsWith("origin offset 0 is missing from the copy"));
+    }
+
     /** The copy's history is a list of {@code VALUE:EPOCH:OFFSETS}, and the origin has {@code value} at 0 to 4. */
     @ParameterizedTest
     @CsvSource({
@@ -399,6 +441,13 @@ class CopyVerifierIT {
                 new ProducerRecord<>(topicName, 0, timestamp, KEYS.get(originOffset), value);
         record.headers().add("trace", "1".getBytes(UTF_8));
         return record;
+    }
+
+    private void adoptRecords(String originOffsets, long progressOffset) throws Exception {
+        for (int offset : originOffsets.chars().map(Character::getNumericValue).toArray()) {
+            producer.send(createRecord(copy.topic(), offset, "value")).get();
+        }
+        adoptedPrefixes = Map.of(0, new AdoptedPrefix(originOffsets.length(), new OriginPosition(topicId, -1, progressOffset)));
     }
 
     private void rollSegments() {

@@ -41,6 +41,7 @@ final class AdoptedRecordSearch implements LogListener, Cancellable {
     private long windowEndOffset;
     private long recordCount;
     private long markerCount;
+    private long minTimestamp = Long.MAX_VALUE;
     private long maxTimestamp = -1;
     private long lastRecordOffset = -1;
     private boolean newerValueFound;
@@ -50,7 +51,7 @@ final class AdoptedRecordSearch implements LogListener, Cancellable {
 
     private long recordOffset = -1;
 
-    /** Searches the offsets below {@code endOffset}. If {@code expectedAtStart}, any deletion may have removed the record. */
+    /** Searches the offsets below {@code endOffset}. If {@code expectedAtStart}, a deletion may have removed the record unless older and newer ones remain. */
     AdoptedRecordSearch(
             SearchScope scope,
             AdoptedPrefix prefix,
@@ -114,6 +115,7 @@ final class AdoptedRecordSearch implements LogListener, Cancellable {
                     record != null && record.offset() < windowEndOffset;
                     record = records.readNext()) {
                 recordCount++;
+                minTimestamp = Math.min(minTimestamp, record.timestamp());
                 lastRecordOffset = Math.max(lastRecordOffset, record.offset());
                 if (Objects.equals(record.key(), expected.key())) {
                     compareValue(record);
@@ -142,8 +144,9 @@ final class AdoptedRecordSearch implements LogListener, Cancellable {
             openWindow(windowStartOffset);
         } else {
             boolean compacted = recordCount + markerCount < endOffset - logStartOffset;
+            boolean surrounded = minTimestamp < expected.timestamp() && expected.timestamp() <= maxTimestamp;
             boolean mayBeRemoved = recordCount == 0
-                    || (logStartOffset > 0 && (expectedAtStart || expected.timestamp() < maxTimestamp))
+                    || (logStartOffset > 0 && (expectedAtStart ? !surrounded : expected.timestamp() < maxTimestamp))
                     || (compacted && (expectedAtStart || newerValueFound || expected.value() == null));
             finishSearch(mayBeRemoved ? Result.UNKNOWN : Result.ABSENT);
         }

@@ -1,5 +1,6 @@
 package io.sitemirror.worker.sink.divergence;
 
+import org.apache.kafka.common.IsolationLevel;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.config.MigrationConfig.AdoptionChoice;
 import io.sitemirror.worker.feed.OriginRecord;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * The origin's last record below the progress    Result
  * does not exist                                 resume, which skips nothing
  * is absent from the prefix                      start again, because the prefix holds other records
- * is the last adopted one, as after a clean stop resume, unless the prefix never had the origin's offset 0
+ * is the last adopted one, as after a clean stop resume, unless the prefix never had the origin's first record
  * has adopted successors, as after a kill        resume, if the prefix has the origin's first record too
  * </pre>
  *
@@ -133,8 +134,19 @@ public final class AdoptionProbe implements Cancellable {
             }
             OriginRecord firstRecord = block.records().get(0);
             cancel();
-            // The first offsets usually suffice. A prefix can also start with the records of a former origin.
-            searchRecord(firstRecord, Math.min(WINDOW_OFFSET_COUNT, prefix.copyEndOffset()), result -> {
+            operation = scope.reader()
+                    .listOffsetByTopicId(
+                            scope.copy(),
+                            Math.max(0, firstRecord.timestamp()),
+                            IsolationLevel.READ_UNCOMMITTED,
+                            offset -> searchFrom(offset, firstRecord),
+                            scope.onError());
+        }
+
+        /** The offsets up to the record's timestamp usually suffice, whichever topic has deleted more. */
+        private void searchFrom(long timestampOffset, OriginRecord firstRecord) {
+            long endOffset = Math.min(Math.max(0, timestampOffset) + WINDOW_OFFSET_COUNT, prefix.copyEndOffset());
+            searchRecord(firstRecord, endOffset, result -> {
                 if (isSufficient(result)) {
                     reportResult(false);
                 } else {
@@ -145,9 +157,7 @@ public final class AdoptionProbe implements Cancellable {
 
         @Override
         public void onRecordsLost(long firstLostOffset, OriginPosition nextPosition) {
-            if (stoppedCleanly) {
-                finishProbe(Optional.empty());
-            }
+            // The stream continues at the first retained record.
         }
 
         private void onPrefixSearched(Result result) {
