@@ -27,6 +27,6 @@ record SinkContext(
         Membership membership,
         ProblemRegistry problems) {
     FenceContext createFenceContext() {
-        return new FenceContext(scheduler, producer, transactions, reader, syncs);
+        return new FenceContext(scheduler, producer, transactions, reader, syncs, problems.getIncidents());
     }
 }

@@ -100,6 +100,10 @@ public final class IncidentLedger {
                 .toList();
     }
 
+    public synchronized @Nullable Incident findOpenIncident(String key) {
+        return openProblems.containsKey(key) ? findLatest(key) : null;
+    }
+
     synchronized List<Problem> listProblems() {
         return List.copyOf(openProblems.values());
     }

@@ -51,7 +51,7 @@ public final class ProblemRegistry {
                 copy.topicId() + "/" + offset,
                 Incident.FOREIGN_RECORDS,
                 copy.topicPartition().toString(),
-                "Another application wrote to the copy, last at offset " + offset
+                "Another application wrote to the copy, up to offset " + offset
                         + ". Copying continues, but those records reach no other site.",
                 "Make the application write to a topic of its own site, and give no application Write on copies.",
                 System.currentTimeMillis(),

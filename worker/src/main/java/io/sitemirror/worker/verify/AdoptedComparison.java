@@ -33,7 +33,11 @@ final class AdoptedComparison {
      * @param onMissing receives the first missing offset of an origin that is not compacted
      */
     AdoptedComparison(
-            DigestRange.Builder range, AdoptedPrefix prefix, long partSize, CompactedKeys compactedKeys, LongConsumer onMissing) {
+            DigestRange.Builder range,
+            AdoptedPrefix prefix,
+            long partSize,
+            CompactedKeys compactedKeys,
+            LongConsumer onMissing) {
         this.range = range;
         this.prefix = prefix;
         this.partSize = partSize;
@@ -48,7 +52,8 @@ final class AdoptedComparison {
     /** The origin lists the records of this range, because only an empty one has its digest of 0. */
     DigestRange createNextRange() {
         long remainingCount = prefix.originEnd().offset() - range.getFirstOffset();
-        return range.setEndOffset(range.getFirstOffset() + Math.min(partSize, remainingCount)).build();
+        return range.setEndOffset(range.getFirstOffset() + Math.min(partSize, remainingCount))
+                .build();
     }
 
     /** Applies the answer for {@link #createNextRange}. */
@@ -66,7 +71,8 @@ final class AdoptedComparison {
             }
         }
         long listedEndOffset = Math.min(range.getEndOffset(), result.getListedEndOffset());
-        partSize = listedEndOffset < range.getEndOffset() ? partSize / 2 + 1 : 2 * Math.min(partSize, Integer.MAX_VALUE);
+        partSize =
+                listedEndOffset < range.getEndOffset() ? partSize / 2 + 1 : 2 * Math.min(partSize, Integer.MAX_VALUE);
         range.setFirstOffset(Math.max(listedEndOffset, result.getLogStartOffset()));
     }
 

@@ -1,7 +1,5 @@
 package io.sitemirror.worker.verify;
 
-import org.apache.commons.lang3.math.NumberUtils;
-import java.util.LinkedHashMap;
 import io.sitemirror.worker.config.StartPosition;
 import io.sitemirror.worker.config.TopicsConfig;
 import io.sitemirror.worker.kafka.KafkaClients;
@@ -21,12 +19,14 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.commons.lang3.math.NumberUtils;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
@@ -102,9 +102,8 @@ public final class CopyVerifier {
 
     /** Leaves out the copies that no longer follow their origins. */
     private Map<TopicPartition, Long> fetchOriginEndOffsets(List<CopyPartition> batch) {
-        List<DigestResult> results = fetchResults(batch.stream()
-                .map(entry -> entry.createRange().build())
-                .toList());
+        List<DigestResult> results = fetchResults(
+                batch.stream().map(entry -> entry.createRange().build()).toList());
         return IntStream.range(0, batch.size())
                 .filter(index -> batch.get(index).copy().exported())
                 .boxed()
@@ -146,7 +145,10 @@ public final class CopyVerifier {
     }
 
     private void compareAdoptedRecords(
-            RangeReader reader, TopicsConfig topics, List<CopyPartition> batch, Map<TopicPartition, OffsetRange> ranges) {
+            RangeReader reader,
+            TopicsConfig topics,
+            List<CopyPartition> batch,
+            Map<TopicPartition, OffsetRange> ranges) {
         Map<TopicPartition, AdoptedComparison> pending = new LinkedHashMap<>();
         for (CopyPartition entry : batch) {
             TopicPartition partition = entry.partition();
@@ -167,10 +169,14 @@ public final class CopyVerifier {
             }
         }
         while (!pending.isEmpty()) {
-            List<AdoptedComparison> listed = pending.values().stream().filter(comparison -> !comparison.isComplete()).toList();
+            List<AdoptedComparison> listed = pending.values().stream()
+                    .filter(comparison -> !comparison.isComplete())
+                    .toList();
             DigestResponse response = fetchResponse(DigestRequest.newBuilder()
                     .setPayloadsOnly(true)
-                    .addAllRanges(listed.stream().map(AdoptedComparison::createNextRange).toList()));
+                    .addAllRanges(listed.stream()
+                            .map(AdoptedComparison::createNextRange)
+                            .toList()));
             if (!response.getPayloadsOnly()) {
                 return;
             }
@@ -183,10 +189,17 @@ public final class CopyVerifier {
     }
 
     private void searchAdoptedRecords(RangeReader reader, Map<TopicPartition, AdoptedComparison> pending) {
-        boolean full = pending.values().stream().mapToLong(AdoptedComparison::getPendingKeyCount).sum() > MAX_PENDING_ADOPTED_KEYS;
+        boolean full = pending.values().stream()
+                        .mapToLong(AdoptedComparison::getPendingKeyCount)
+                        .sum()
+                > MAX_PENDING_ADOPTED_KEYS;
         Map<TopicPartition, OffsetRange> ranges = new HashMap<>();
-        pending.forEach((partition, comparison) -> ranges.put(partition, comparison.getSearchRange(full || comparison.isComplete())));
-        reader.readRanges(ranges, (partition, record) -> Objects.requireNonNull(pending.get(partition)).matchRecord(record, hasher));
+        pending.forEach((partition, comparison) ->
+                ranges.put(partition, comparison.getSearchRange(full || comparison.isComplete())));
+        reader.readRanges(
+                ranges,
+                (partition, record) ->
+                        Objects.requireNonNull(pending.get(partition)).matchRecord(record, hasher));
         pending.values().forEach(comparison -> comparison.finishSearch(full || comparison.isComplete()));
         pending.values().removeIf(AdoptedComparison::isComplete);
     }
@@ -201,20 +214,24 @@ public final class CopyVerifier {
                         && !entry.copy().origin().isCompacted()
                         && startsAtEarliest(entry, topics)
                         && getOverride(entry.copy(), topics, TopicConfig.RETENTION_BYTES_CONFIG) < 0)
-                .collect(Collectors.groupingBy(entry -> getOverride(entry.copy(), topics, TopicConfig.RETENTION_MS_CONFIG)));
+                .collect(Collectors.groupingBy(
+                        entry -> getOverride(entry.copy(), topics, TopicConfig.RETENTION_MS_CONFIG)));
         entriesByLimit.forEach((limitMs, entries) -> {
             DigestRequest.Builder request = DigestRequest.newBuilder()
-                    .setMinTimestampMs(System.currentTimeMillis() - limitMs + CopyRetention.TIMESTAMP_MARGIN.toMillis());
+                    .setMinTimestampMs(
+                            System.currentTimeMillis() - limitMs + CopyRetention.TIMESTAMP_MARGIN.toMillis());
             entries.forEach(entry -> request.addRanges(entry.createRange()
                     .setEndOffset(Math.min(
                             originEndOffsets.getOrDefault(entry.partition(), 0L),
-                            getComparison(entry.partition()).findFirstCopiedOffset(entry.copy().origin().topicId())))));
+                            getComparison(entry.partition())
+                                    .findFirstCopiedOffset(entry.copy().origin().topicId())))));
             List<DigestResult> results = fetchResponse(request).getResultsList();
             for (int index = 0; index < entries.size(); index++) {
                 if (results.get(index).hasFoundRecord()) {
                     report.addDifference(
                             entries.get(index).partition(),
-                            "origin offset " + results.get(index).getFoundRecord().getOffset()
+                            "origin offset "
+                                    + results.get(index).getFoundRecord().getOffset()
                                     + " is missing from the copy, and younger than its retention.ms");
                 }
             }
@@ -230,12 +247,17 @@ public final class CopyVerifier {
 
     /** Only an exclusion, or an override with a limit, lets a copy delete records that its origin retains. */
     private boolean isDeletionAllowed(RemoteTopic copy, TopicsConfig topics) {
-        return !copy.exported() || CopyRetention.EXPIRY_NAMES.stream().anyMatch(name -> getOverride(copy, topics, name) >= 0);
+        return !copy.exported()
+                || CopyRetention.EXPIRY_NAMES.stream().anyMatch(name -> getOverride(copy, topics, name) >= 0);
     }
 
     /** Returns -1 if the limit is not overridden. */
     private long getOverride(RemoteTopic copy, TopicsConfig topics, String name) {
-        return NumberUtils.toLong(topics.getOverrides(site, copy.origin().name()).getOrDefault(name, "").strip(), -1);
+        return NumberUtils.toLong(
+                topics.getOverrides(site, copy.origin().name())
+                        .getOrDefault(name, "")
+                        .strip(),
+                -1);
     }
 
     private PartitionComparison createComparison(CopyPartition entry, TopicsConfig topics, long logStartOffset) {
@@ -307,8 +329,9 @@ public final class CopyVerifier {
 
     private DigestResponse fetchResponse(DigestRequest.Builder request) {
         try {
-            DigestResponse response = origin.compareDigests(
-                    request.setVersion(DigestService.VERSION).setOriginSite(report.getOrigin()).build());
+            DigestResponse response = origin.compareDigests(request.setVersion(DigestService.VERSION)
+                    .setOriginSite(report.getOrigin())
+                    .build());
             if (response.getResultsCount() != request.getRangesCount()) {
                 throw new IOException(response.getError());
             }

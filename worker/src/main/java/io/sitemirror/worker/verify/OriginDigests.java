@@ -45,8 +45,8 @@ final class OriginDigests implements RangeReader.RecordHandler {
     private int listedRecordCount;
 
     private OriginDigests(boolean payloadsOnly) {
- this.payloadsOnly = payloadsOnly;
- }
+        this.payloadsOnly = payloadsOnly;
+    }
 
     /** Reads the requested ranges, but only those of {@code exportedTopics}. Blocks. */
     static DigestResponse answerRequest(
@@ -81,7 +81,8 @@ final class OriginDigests implements RangeReader.RecordHandler {
                 reader.readRanges(ranges, digests);
             }
         }
-        return DigestResponse.newBuilder().setPayloadsOnly(request.getPayloadsOnly())
+        return DigestResponse.newBuilder()
+                .setPayloadsOnly(request.getPayloadsOnly())
                 .addAllResults(states.stream().map(RangeState::buildResult).toList())
                 .build();
     }
@@ -127,7 +128,9 @@ final class OriginDigests implements RangeReader.RecordHandler {
     @Override
     public boolean handleRecord(TopicPartition partition, LogRecord record) {
         RangeState state = Objects.requireNonNull(exportedRanges.get(partition));
-        RecordDigest recordDigest = payloadsOnly ? hasher.hashPayload(record) : hasher.hashRecord(record, record.offset(), Arrays.asList(record.headers()));
+        RecordDigest recordDigest = payloadsOnly
+                ? hasher.hashPayload(record)
+                : hasher.hashRecord(record, record.offset(), Arrays.asList(record.headers()));
         state.digest += recordDigest.getContentHash();
         if (listedRecordCount < MAX_LISTED_RECORDS) {
             listedRecordCount++;

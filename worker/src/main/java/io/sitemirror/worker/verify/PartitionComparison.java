@@ -1,6 +1,5 @@
 package io.sitemirror.worker.verify;
 
-import org.apache.kafka.common.Uuid;
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.offsetsync.map.GapHeader;
@@ -15,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 
@@ -228,7 +228,8 @@ final class PartitionComparison {
         unmatched.resolveAsDifferences();
         compactedKeys.reportDifferences(cause -> report.addDifference(partition, cause));
         if (missingAdoptedOffset >= 0) {
-            report.addDifference(partition, "origin offset " + missingAdoptedOffset + " is the first that the adopted records lack");
+            report.addDifference(
+                    partition, "origin offset " + missingAdoptedOffset + " is the first that the adopted records lack");
         }
         report.trailingOffsets += trailingOffsets;
         if (hasReplacedOrigin) {

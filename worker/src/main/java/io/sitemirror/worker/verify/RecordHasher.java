@@ -1,12 +1,12 @@
 package io.sitemirror.worker.verify;
 
-import java.util.Arrays;
 import io.sitemirror.worker.kafka.RawHeader;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.proto.RecordDigest;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
 import java.util.List;
 import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +31,9 @@ final class RecordHasher {
 
     /** Hashes only the key, value and headers of {@code record}. */
     RecordDigest hashPayload(LogRecord record) {
-        return hashFields(record, 0, 0, Arrays.asList(record.headers())).toBuilder().setOffset(record.offset()).build();
+        return hashFields(record, 0, 0, Arrays.asList(record.headers())).toBuilder()
+                .setOffset(record.offset())
+                .build();
     }
 
     private RecordDigest hashFields(LogRecord record, long originOffset, long timestamp, List<Header> originHeaders) {

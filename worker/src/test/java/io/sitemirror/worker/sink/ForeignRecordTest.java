@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
+import io.sitemirror.worker.status.Incident;
 import io.sitemirror.worker.status.IncidentLedger;
+import io.sitemirror.worker.status.ProblemRegistry;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.header.Header;
 import org.junit.jupiter.api.Test;
@@ -62,6 +65,79 @@ class ForeignRecordTest extends SinkScenario {
 
         incidents.listUnstored(1).forEach(incidents::applyStored);
         copyRecords(1);
+    }
+
+    /** Each worker has a ledger of its own, which a crash loses. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void successorsReportARecordWhoseIncidentWasLostInACrash(boolean forwardsHeader) {
+        fixture.productionSyncs = new ArrayList<>();
+        SinkFixture.Worker owner = startOwnerWithLedger(new ProblemRegistry());
+        copyRecords(2);
+        long offset = fixture.getLog(0).getEndOffset();
+        if (forwardsHeader) {
+            fixture.getLog(0)
+                    .appendRecords(
+                            new ProducerIdentity("application", 7, (short) 0),
+                            List.of(fixture.getLog(0).getRecordHistory().get(0)));
+        } else {
+            appendForeignRecord(false);
+        }
+        fixture.appendToAllPartitions(1);
+
+        for (int crashCount = 0; crashCount < 2; crashCount++) {
+            fixture.advanceMillis(15_000);
+            owner.process().kill();
+            ProblemRegistry problems = new ProblemRegistry();
+            owner = startOwnerWithLedger(problems);
+            fixture.advanceMillis(5_000);
+
+            assertThat(problems.getIncidents().listOpenIncidents())
+                    .extracting(Incident::lastOffset)
+                    .containsExactly(offset);
+        }
+    }
+
+    @Test
+    void successorExtendsAnOpenIncidentToWhatItsPredecessorHasPassed() {
+        SinkFixture.Worker owner = fixture.startOwner();
+        copyRecords(1);
+        appendForeignRecord(false);
+        copyRecords(1);
+        Incident storedIncident =
+                fixture.problems.getIncidents().listOpenIncidents().get(0);
+        long laterOffset = fixture.getLog(0).getEndOffset();
+        appendForeignRecord(false);
+        copyRecords(1);
+        copyRecords(1);
+        owner.process().kill();
+
+        ProblemRegistry problems = new ProblemRegistry();
+        startOwnerWithLedger(problems);
+        fixture.advanceMillis(5_000);
+        problems.getIncidents().applyStored(storedIncident);
+        problems.getIncidents().markLoaded();
+        fixture.advanceMillis(2_000);
+
+        assertThat(problems.getIncidents().listOpenIncidents().get(0).lastOffset())
+                .isGreaterThanOrEqualTo(laterOffset);
+    }
+
+    private SinkFixture.Worker startOwnerWithLedger(ProblemRegistry problems) {
+        problems.getIncidents().attachStore();
+        fixture.contextDecorator = context -> new SinkContext(
+                context.scheduler(),
+                context.producer(),
+                context.transactions(),
+                context.reader(),
+                context.feed(),
+                context.peers(),
+                context.copies(),
+                context.syncs(),
+                context.requirements(),
+                context.membership(),
+                problems);
+        return fixture.startOwner();
     }
 
     private void appendForeignRecord(boolean transactional) {

@@ -147,11 +147,13 @@ class CopyVerifierIT {
         "compact, 123,",
         "compact, 23, origin offset 1 is missing from the copy"
     })
-    void namesARecordThatTheAdoptedOnesLack(String cleanupPolicy, String adoptedOffsets, String expectedCause) throws Exception {
+    void namesARecordThatTheAdoptedOnesLack(String cleanupPolicy, String adoptedOffsets, String expectedCause)
+            throws Exception {
         adoptRecords(adoptedOffsets, 4);
         copyRecords("value", 4);
 
-        assertThat(listCauses(cleanupPolicy)).isEqualTo(Stream.ofNullable(expectedCause).toList());
+        assertThat(listCauses(cleanupPolicy))
+                .isEqualTo(Stream.ofNullable(expectedCause).toList());
     }
 
     @ParameterizedTest
@@ -447,7 +449,8 @@ class CopyVerifierIT {
         for (int offset : originOffsets.chars().map(Character::getNumericValue).toArray()) {
             producer.send(createRecord(copy.topic(), offset, "value")).get();
         }
-        adoptedPrefixes = Map.of(0, new AdoptedPrefix(originOffsets.length(), new OriginPosition(topicId, -1, progressOffset)));
+        adoptedPrefixes =
+                Map.of(0, new AdoptedPrefix(originOffsets.length(), new OriginPosition(topicId, -1, progressOffset)));
     }
 
     private void rollSegments() {

@@ -1,6 +1,5 @@
 package io.sitemirror.worker.sink.divergence;
 
-import org.apache.kafka.common.IsolationLevel;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.config.MigrationConfig.AdoptionChoice;
 import io.sitemirror.worker.feed.OriginRecord;
@@ -14,6 +13,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.apache.kafka.common.IsolationLevel;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -297,6 +297,7 @@ public final class CopyTailSummary {
         entriesRemoved = false;
         complete = true;
         markersAfterLastBatch.clear();
+        foreignOffset = Math.max(foreignOffset, findUnexpectedOffset(false));
         unexpectedOffsets.clear();
         if (isLastProducerIdentified()) {
             unfencedProducerIds.clear();

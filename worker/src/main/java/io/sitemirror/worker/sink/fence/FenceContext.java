@@ -5,6 +5,7 @@ import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.kafka.produce.ProduceClient;
 import io.sitemirror.worker.offsetsync.SyncRecorder;
 import io.sitemirror.worker.runtime.Scheduler;
+import io.sitemirror.worker.status.IncidentLedger;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -25,6 +26,7 @@ public final class FenceContext {
     final TransactionClient transactions;
     final LogReader reader;
     final SyncRecorder syncs;
+    final IncidentLedger incidents;
     final TransactionLimiter limiter;
 
     private final Set<TopicPartition> claimedPartitions = new HashSet<>();
@@ -39,12 +41,14 @@ public final class FenceContext {
             ProduceClient producer,
             TransactionClient transactions,
             LogReader reader,
-            SyncRecorder syncs) {
+            SyncRecorder syncs,
+            IncidentLedger incidents) {
         this.scheduler = scheduler;
         this.producer = producer;
         this.transactions = transactions;
         this.reader = reader;
         this.syncs = syncs;
+        this.incidents = incidents;
         limiter = new TransactionLimiter(scheduler);
     }
 

@@ -6,6 +6,7 @@ import io.sitemirror.worker.kafka.fetch.ProducerState;
 import io.sitemirror.worker.kafka.produce.PartitionAppender;
 import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.runtime.FaultBoundary;
+import java.time.Duration;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.apache.kafka.common.IsolationLevel;
@@ -19,6 +20,8 @@ import org.apache.kafka.common.KafkaException;
  */
 public record FenceScope(
         ProducerSession session, PartitionAppender appender, Consumer<KafkaException> onError, FaultBoundary boundary) {
+    static final Duration INCIDENT_POLL_INTERVAL = Duration.ofMillis(50);
+
     public FenceContext context() {
         return session.getContext();
     }
@@ -44,5 +47,17 @@ public record FenceScope(
 
     Cancellable findProducerStates(Consumer<Map<Long, ProducerState>> onResult) {
         return getReader().findProducerStatesByTopicId(appender.getPartition(), onResult, onError);
+    }
+
+    /**
+     * Returns whether the offset syncs may not pass {@code foreignOffset} yet. A successor reads only from their end, so it
+     * would not find that record again if a crash lost its incident.
+     */
+    boolean isForeignRecordUnstored(long foreignOffset) {
+        return foreignOffset >= 0
+                && context()
+                        .incidents
+                        .isAwaitingStorage(
+                                appender.getPartition().topicPartition().toString());
     }
 }

@@ -152,6 +152,7 @@ public final class FencedLog implements AppendListener {
         operationStartNanos = fenceStartNanos;
         renewalNanos = fenceStartNanos;
         newestEntryNanos = fenceNanos;
+        problems.extendForeignRecords(copiedEndOffset - 1);
     }
 
     /** Returns whether the log may differ from what is known here. */
@@ -414,9 +415,13 @@ public final class FencedLog implements AppendListener {
     }
 
     private void onScanned(GapScan.Result result, long acknowledgedOffset) {
+        problems.reportForeignRecord(result.foreignOffset());
+        if (scope.isForeignRecordUnstored(result.foreignOffset())) {
+            scan = scheduler.schedule(FenceScope.INCIDENT_POLL_INTERVAL, () -> onScanned(result, acknowledgedOffset));
+            return;
+        }
         unreadEntriesRemoved |= result.entriesRemoved();
         knownEnd = new KnownLogEnd(result.end().offset(), operationStartNanos);
-        problems.reportForeignRecord(result.foreignOffset());
         if (result.zombieOffset() >= 0) {
             problems.reportDuplicates(
                     "The broker had lost its producer state and accepted a fenced writer's batch, which ends at offset "

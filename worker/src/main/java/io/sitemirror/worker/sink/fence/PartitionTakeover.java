@@ -210,6 +210,14 @@ public final class PartitionTakeover implements Cancellable {
         operation.cancel();
         listener.onFenced(fence);
         fenceLeaderEpoch = Math.max(fenceLeaderEpoch, fence.end().leaderEpoch());
+        findUnstoredRecords(fence);
+    }
+
+    private void findUnstoredRecords(FenceScan.Result fence) {
+        if (scope.isForeignRecordUnstored(fence.tail().getForeignOffset())) {
+            operation = scope.boundary().schedule(FenceScope.INCIDENT_POLL_INTERVAL, () -> findUnstoredRecords(fence));
+            return;
+        }
         UnstoredRecords unstored = fence.unstoredRecords();
         Cancellable probe = unstored == null
                 ? null

@@ -4,6 +4,8 @@ import io.sitemirror.client.OriginHeader;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.runtime.PartitionFaultException;
 import io.sitemirror.worker.runtime.Scheduler;
+import io.sitemirror.worker.status.Incident;
+import io.sitemirror.worker.status.IncidentLedger;
 import io.sitemirror.worker.status.ProblemRegistry;
 import java.time.Duration;
 import org.apache.kafka.common.KafkaException;
@@ -46,6 +48,9 @@ public final class PartitionProblems {
     private @Nullable KafkaException error;
     private long firstErrorNanos;
 
+    /** The last offset that a former owner has copied, until the stored incidents are known; otherwise -1. */
+    private long inheritedOffset = -1;
+
     private boolean blocked;
 
     public PartitionProblems(Scheduler scheduler, ProblemRegistry registry, TopicIdPartition partition) {
@@ -73,6 +78,19 @@ public final class PartitionProblems {
         }
     }
 
+    /**
+     * Extends an open incident of foreign records to {@code offset}, the last one that a former owner has copied. That owner
+     * waited only for the first of them to be stored.
+     */
+    public void extendForeignRecords(long offset) {
+        IncidentLedger incidents = registry.getIncidents();
+        inheritedOffset = incidents.isLoaded() ? -1 : offset;
+        Incident open = incidents.findOpenIncident(Incident.toKey(Incident.FOREIGN_RECORDS, subject));
+        if (inheritedOffset < 0 && open != null && open.lastOffset() < offset) {
+            reportForeignRecord(offset);
+        }
+    }
+
     /** Returns whether appends must wait, because the next owner could not detect an incident behind them again. */
     public boolean isIncidentUnstored() {
         return registry.getIncidents().isAwaitingStorage(subject);
@@ -84,6 +102,9 @@ public final class PartitionProblems {
 
     /** Reports or clears {@link #BLOCKED}. {@code originOffset} is that of the next record, or -1. */
     public void publishState(long originOffset, int maxMessageBytes) {
+        if (inheritedOffset >= 0) {
+            extendForeignRecords(inheritedOffset);
+        }
         if (error != null
                 && (!(unwrap(error) instanceof RetriableException)
                         || scheduler.getNanoTime() - firstErrorNanos >= GRACE_PERIOD.toNanos())) {
