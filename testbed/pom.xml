@@ -40,7 +40,6 @@
       <groupId>io.sitemirror</groupId>
       <artifactId>sitemirror-gateway</artifactId>
       <version>${project.version}</version>
-      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>io.sitemirror</groupId>

@@ -1,8 +1,8 @@
 package io.sitemirror.gateway;
 
 import io.sitemirror.gateway.transport.TlsContext;
+import io.sitemirror.worker.route.RouteSecurity;
 import java.util.Map;
-import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.common.security.auth.SecurityProtocol;
 import org.jspecify.annotations.Nullable;
 
@@ -14,11 +14,9 @@ import org.jspecify.annotations.Nullable;
 public record BrokerSecurity(@Nullable TlsContext tls, boolean requiresSasl) {
     /** Takes the protocol and the trusted authorities from a site's Kafka properties, but none of its credentials. */
     public static BrokerSecurity fromProperties(Map<String, String> properties) {
-        SecurityProtocol protocol = SecurityProtocol.forName(
-                properties.getOrDefault(CommonClientConfigs.SECURITY_PROTOCOL_CONFIG, SecurityProtocol.PLAINTEXT.name));
-        boolean usesTls = protocol == SecurityProtocol.SSL || protocol == SecurityProtocol.SASL_SSL;
+        SecurityProtocol protocol = RouteSecurity.getProtocol(properties);
         return new BrokerSecurity(
-                usesTls ? TlsContext.createForBrokers(properties) : null,
-                protocol == SecurityProtocol.SASL_PLAINTEXT || protocol == SecurityProtocol.SASL_SSL);
+                RouteSecurity.usesTls(protocol) ? TlsContext.createForBrokers(properties) : null,
+                RouteSecurity.usesSasl(protocol));
     }
 }

@@ -2,20 +2,18 @@ package io.sitemirror.gateway;
 
 import io.sitemirror.gateway.api.ListenerRole;
 import io.sitemirror.gateway.numbering.VirtualNodes;
+import io.sitemirror.gateway.transport.TlsContext;
 import io.sitemirror.worker.config.HostPort;
-import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One range of ports.
  *
  * @param bindAddress the address of the bootstrap port. The nodes' ports follow it.
- * @param tlsProperties Kafka's {@code ssl.*} properties of a server; empty for plaintext
+ * @param tls null for plaintext
  */
 public record ListenerOptions(
-        ListenerRole role, HostPort bindAddress, VirtualNodes nodes, Map<String, String> tlsProperties) {
-    /** Omits the properties, which include secrets. */
-    @Override
-    public String toString() {
-        return "ListenerOptions[role=" + role + ", bindAddress=" + bindAddress + ", nodes=" + nodes + "]";
-    }
-}
+        ListenerRole role,
+        HostPort bindAddress,
+        VirtualNodes nodes,
+        @Nullable TlsContext tls) {}

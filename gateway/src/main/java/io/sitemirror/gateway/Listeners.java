@@ -6,19 +6,24 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import io.sitemirror.gateway.api.AdvertisedNodes;
 import io.sitemirror.gateway.api.ClientSession;
 import io.sitemirror.gateway.api.SessionContext;
+import io.sitemirror.gateway.monitoring.CloseReason;
+import io.sitemirror.gateway.monitoring.Monitor;
 import io.sitemirror.gateway.numbering.VirtualNodes;
 import io.sitemirror.gateway.site.SiteContext;
 import io.sitemirror.gateway.transport.AcceptedClient;
+import io.sitemirror.gateway.transport.CloseException;
 import io.sitemirror.gateway.transport.EventLoops;
 import io.sitemirror.gateway.transport.Limits;
 import io.sitemirror.gateway.transport.RequestHandler;
-import io.sitemirror.gateway.transport.TlsContext;
 import io.sitemirror.worker.config.HostPort;
+import io.sitemirror.worker.http.MetricsWriter;
 import io.sitemirror.worker.route.Route;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.errors.BrokerNotAvailableException;
@@ -28,27 +33,24 @@ import org.jspecify.annotations.Nullable;
 public final class Listeners implements AutoCloseable {
     private static final long SITE_TIMEOUT_SECONDS = 5;
 
-    private record Listener(
-            ListenerOptions options, @Nullable TlsContext tls, AdvertisedNodes nodes) {}
+    private record Listener(ListenerOptions options, AdvertisedNodes nodes) {}
 
     private record Target(Route route, CompletableFuture<SiteContext> site, BrokerSecurity security) {}
 
     private final List<Listener> listeners;
     private final EventLoops loops;
+    private final Monitor monitor;
     private volatile @Nullable Target target;
     private int boundSiteCount;
 
     /** Binds the bootstrap ports. Until {@link #serveRoute} is called, connections are closed. */
-    public Listeners(List<ListenerOptions> options, int threadCount, Limits limits) throws IOException {
+    public Listeners(List<ListenerOptions> options, int threadCount, Limits limits, Monitor monitor)
+            throws IOException {
+        this.monitor = monitor;
         listeners = options.stream()
-                .map(listener -> new Listener(
-                        listener,
-                        listener.tlsProperties().isEmpty()
-                                ? null
-                                : TlsContext.createForListener(listener.tlsProperties()),
-                        new AdvertisedNodes(listener.nodes())))
+                .map(listener -> new Listener(listener, new AdvertisedNodes(listener.nodes())))
                 .toList();
-        loops = new EventLoops(threadCount, limits);
+        loops = new EventLoops(threadCount, limits, monitor);
         try {
             for (Listener listener : listeners) {
                 bindPort(listener, 0, VirtualNodes.BOOTSTRAP_NODE_ID);
@@ -80,6 +82,27 @@ public final class Listeners implements AutoCloseable {
         loops.closeClients();
     }
 
+    /** Closes all client connections, and new ones until the next {@link #serveRoute}. */
+    public synchronized void refuseClients() {
+        if (target != null) {
+            target = null;
+            loops.closeClients();
+        }
+    }
+
+    /** Closes the connections of brokers that have left the metadata, whose clients would wait for their request timeouts. */
+    public synchronized void closeFormerBrokers() {
+        Target current = target;
+        if (current != null && current.site().isDone() && !current.site().isCompletedExceptionally()) {
+            loops.retainBrokers(
+                    Set.copyOf(current.site().join().partitions().getBrokers().values()));
+        }
+    }
+
+    void writeMetrics(MetricsWriter writer) {
+        loops.writeMetrics(writer);
+    }
+
     @Override
     public void close() {
         loops.close();
@@ -89,22 +112,23 @@ public final class Listeners implements AutoCloseable {
         HostPort bootstrap = listener.options().bindAddress();
         loops.listen(
                 new HostPort(bootstrap.host(), bootstrap.port() + portIndex),
-                listener.tls(),
+                listener.options().tls(),
                 client -> openSession(listener, nodeId, client));
     }
 
     private CompletableFuture<RequestHandler> openSession(Listener listener, int nodeId, AcceptedClient client) {
         Target current = target;
         if (current == null) {
-            return failedFuture(new IOException("No reachable site has stored the route; create it with `switch`"));
+            return failedFuture(new IOException("The gateway serves no site"));
         }
         return current.site()
                 .copy()
                 .orTimeout(SITE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .exceptionallyCompose(failure -> failedFuture(new IOException("The site is not loaded", failure)))
                 .thenComposeAsync(site -> connectBroker(listener, nodeId, client, current, site), client.getExecutor());
     }
 
-    private static CompletableFuture<RequestHandler> connectBroker(
+    private CompletableFuture<RequestHandler> connectBroker(
             Listener listener, int nodeId, AcceptedClient client, Target target, SiteContext site) {
         Map<Integer, HostPort> brokers = site.partitions().getBrokers();
         VirtualNodes nodes = listener.options().nodes();
@@ -112,8 +136,10 @@ public final class Listeners implements AutoCloseable {
                 .filter(id -> nodes.toNodeId(site.namespace().getLocalSlot(), id) == nodeId)
                 .toList();
         if (matches.size() > 1) {
-            throw new IllegalStateException("The brokers %s of %s are equal modulo nodesPerSite=%d; raise that setting"
-                    .formatted(matches, target.route().activeSite(), nodes.nodesPerSite()));
+            throw new CompletionException(new CloseException(
+                    CloseReason.BROKER,
+                    "The broker IDs %s of %s are equal modulo %d; change --nodes-per-site"
+                            .formatted(matches, target.route().activeSite(), nodes.nodesPerSite())));
         }
         if (matches.isEmpty() && nodes.getSlot(nodeId) == site.namespace().getLocalSlot()) {
             site.partitions().refreshMetadata();
@@ -133,7 +159,8 @@ public final class Listeners implements AutoCloseable {
                                 listener.options().role(),
                                 listener.nodes(),
                                 matches.isEmpty() ? SessionContext.ANY_BROKER : brokerId,
-                                broker),
+                                broker,
+                                monitor),
                         target.security().requiresSasl()));
     }
 }

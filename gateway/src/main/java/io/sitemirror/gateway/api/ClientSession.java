@@ -22,6 +22,7 @@ import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.ProduceRequestData;
@@ -68,15 +69,23 @@ public final class ClientSession implements RequestHandler {
         if (authenticated || api == ApiKeys.SASL_HANDSHAKE || api == ApiKeys.SASL_AUTHENTICATE) {
             return dispatchRequest(request);
         }
-        // Only the broker knows when a SASL exchange is complete. Until then it names no broker, and closes the
-        // connection.
-        return metadata.fetchLocalMetadata(request, List.of()).thenCompose(response -> {
-            if (response.brokers().isEmpty()) {
-                throw new AuthenticationException("The client sent " + api + " before it completed SASL");
-            }
-            authenticated = true;
-            return dispatchRequest(request);
-        });
+        return confirmAuthentication().thenCompose(unused -> dispatchRequest(request));
+    }
+
+    /** Only the broker knows when a SASL exchange is complete. Until then it names no broker, and closes the connection. */
+    @Override
+    public CompletableFuture<Void> confirmAuthentication() {
+        return context.broker()
+                .<MetadataResponseData>sendRequest(
+                        new MetadataRequestData().setTopics(List.of()),
+                        MetadataHandler.LOCAL_VERSION,
+                        "sitemirror-gateway")
+                .thenAccept(response -> {
+                    if (response.brokers().isEmpty()) {
+                        throw new AuthenticationException("The client sent a request before it completed SASL");
+                    }
+                    authenticated = true;
+                });
     }
 
     @Override
@@ -93,7 +102,7 @@ public final class ClientSession implements RequestHandler {
         ApiMessage body = request.body();
         ApiException refusal = SupportedApis.findRefusal(context.role(), request);
         if (refusal != null || body == null) {
-            return completedFuture(SupportedApis.refuseRequest(request, requireNonNull(refusal)));
+            return completedFuture(SupportedApis.refuseRequest(context, request, requireNonNull(refusal)));
         }
         return switch (request.getApi()) {
             case FETCH -> fetches.fetchRecords(request, (FetchRequestData) body);

@@ -5,20 +5,12 @@ import io.sitemirror.gateway.log.PartitionLog;
 import io.sitemirror.gateway.transport.Failures;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.ApiException;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** Logs why partitions are not served. Clients retry, so at most one line is written per interval. Thread-safe. */
+/** Reports why partitions are not served. Thread-safe. */
 final class LookupFailures {
-    private static final Logger LOG = LoggerFactory.getLogger(LookupFailures.class);
-    private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
-    private static final AtomicLong NEXT_TIME_NANOS = new AtomicLong(System.nanoTime());
-
     private LookupFailures() {}
 
     /** Also refreshes the metadata if the cause can be a leader change. */
@@ -27,11 +19,12 @@ final class LookupFailures {
         if (cause instanceof ApiException) {
             context.getPartitions().refreshMetadata();
         }
-        long nextTimeNanos = NEXT_TIME_NANOS.get();
-        long nowNanos = System.nanoTime();
-        if (nowNanos - nextTimeNanos >= 0 && NEXT_TIME_NANOS.compareAndSet(nextTimeNanos, nowNanos + INTERVAL_NANOS)) {
-            LOG.warn("Cannot serve {} now: {}", subject, cause.toString());
-        }
+        context.monitor()
+                .reportLookupFailure(
+                        subject instanceof PartitionLog log
+                                ? log.getPartition().topicPartition().toString()
+                                : subject.toString(),
+                        cause);
     }
 
     /** Returns the result of the completed {@code lookup}, or reports its failure and returns null. */

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class MetadataHandler {
     static final String CLUSTER_ID = "sitemirror";
 
-    private static final int LOCAL_VERSION = 12;
+    static final int LOCAL_VERSION = 12;
 
     private final SessionContext context;
 

@@ -48,6 +48,7 @@ final class ProduceHandler {
         for (TopicProduceData topic : body.topicData()) {
             if (!context.getNamespace().isVirtualTopic(topic.name())) {
                 return completedFuture(SupportedApis.refuseRequest(
+                        context,
                         request,
                         new InvalidTopicException("The SiteMirror gateway does not write to '" + topic.name()
                                 + "', which is the name of a copy or an internal topic")));

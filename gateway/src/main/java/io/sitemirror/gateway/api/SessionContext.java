@@ -1,5 +1,6 @@
 package io.sitemirror.gateway.api;
 
+import io.sitemirror.gateway.monitoring.Monitor;
 import io.sitemirror.gateway.numbering.Namespace;
 import io.sitemirror.gateway.route.FormerMembers;
 import io.sitemirror.gateway.site.Partitions;
@@ -18,7 +19,13 @@ import org.apache.kafka.common.protocol.ApiMessage;
  * @param brokerId the broker that the client's node stands for, or {@link #ANY_BROKER}
  */
 public record SessionContext(
-        Route route, SiteContext site, ListenerRole role, AdvertisedNodes nodes, int brokerId, BrokerChannel broker) {
+        Route route,
+        SiteContext site,
+        ListenerRole role,
+        AdvertisedNodes nodes,
+        int brokerId,
+        BrokerChannel broker,
+        Monitor monitor) {
     /** The client has connected to the bootstrap node, or to a node of a site that is not active. */
     public static final int ANY_BROKER = -1;
 

@@ -1,5 +1,7 @@
 package io.sitemirror.gateway.api;
 
+import org.apache.kafka.common.message.DescribeConfigsResponseData;
+
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -20,11 +22,14 @@ import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.ApiVersionsResponseData.ApiVersion;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
+import org.apache.kafka.common.message.DeleteTopicsResponseData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ShareGroupHeartbeatResponseData;
+import org.apache.kafka.common.message.StreamsGroupHeartbeatResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
@@ -61,6 +66,23 @@ final class SupportedApis {
             EnumSet.of(ApiKeys.METADATA, ApiKeys.SASL_HANDSHAKE, ApiKeys.SASL_AUTHENTICATE);
     private static final Set<ApiKeys> PRODUCER_APIS = EnumSet.of(ApiKeys.PRODUCE, ApiKeys.INIT_PRODUCER_ID);
 
+    /**
+     * These are listed although they are refused, because their responses have a message. For an API that is not listed, a client
+     * reports only that the broker lacks it.
+     */
+    static final Set<ApiKeys> EXPLAINED_APIS = EnumSet.of(
+            ApiKeys.CREATE_TOPICS,
+            ApiKeys.DELETE_TOPICS,
+            ApiKeys.CREATE_PARTITIONS,
+            ApiKeys.DESCRIBE_CONFIGS,
+            ApiKeys.ALTER_CONFIGS,
+            ApiKeys.INCREMENTAL_ALTER_CONFIGS,
+            ApiKeys.DESCRIBE_ACLS,
+            ApiKeys.CREATE_ACLS,
+            ApiKeys.DELETE_ACLS,
+            ApiKeys.SHARE_GROUP_HEARTBEAT,
+            ApiKeys.STREAMS_GROUP_HEARTBEAT);
+
     private SupportedApis() {}
 
     /**
@@ -88,6 +110,7 @@ final class SupportedApis {
                             .filter(api -> ApiKeys.hasId(api.apiKey())
                                     && MAX_VERSIONS.containsKey(ApiKeys.forId(api.apiKey())))
                             .forEach(api -> response.apiKeys().add(limitVersions(api)));
+                    EXPLAINED_APIS.forEach(api -> response.apiKeys().add(ApiVersionsResponse.toApiVersion(api)));
                     return request.createReply(response);
                 });
     }
@@ -98,9 +121,12 @@ final class SupportedApis {
         ApiMessage body = request.body();
         Integer maxVersion = MAX_VERSIONS.get(api);
         if (maxVersion == null) {
-            return new UnsupportedVersionException(
-                    "The SiteMirror gateway does not support " + api.name
-                            + ", nor transactions, share groups, Kafka Streams or administration. Connect to the brokers directly.");
+            String message = "The SiteMirror gateway does not support " + api.name
+                    + ", nor transactions, share groups, Kafka Streams or administration. Connect to the brokers directly.";
+            // Clients replace the message of UNSUPPORTED_VERSION, or retry with another version.
+            return EXPLAINED_APIS.contains(api)
+                    ? new InvalidRequestException(message)
+                    : new UnsupportedVersionException(message);
         }
         // After version 0 of the handshake, the client would send tokens that are not requests.
         if (body == null
@@ -122,7 +148,9 @@ final class SupportedApis {
     }
 
     /** Returns the API's error response. Throws {@code cause}, which closes the connection, if there is none. */
-    static Reply refuseRequest(Request request, ApiException cause) {
+    static Reply refuseRequest(SessionContext context, Request request, ApiException cause) {
+        context.monitor()
+                .reportRefusal(request.getApi(), request.header().clientId(), String.valueOf(cause.getMessage()));
         ApiMessage body = request.body();
         AbstractResponse response = body == null
                 ? null
@@ -135,13 +163,25 @@ final class SupportedApis {
         if (response == null) {
             throw cause;
         }
-        // Kafka's error responses for these have the error's default message.
-        if (response.data() instanceof FindCoordinatorResponseData data && request.getVersion() <= 3) {
-            data.setErrorMessage(cause.getMessage());
-        } else if (response.data() instanceof ConsumerGroupHeartbeatResponseData data) {
-            data.setErrorMessage(cause.getMessage());
-        }
+        setErrorMessage(response.data(), request.getVersion(), cause.getMessage());
         return request.createReply(response.data());
+    }
+
+    /** Kafka's error responses for these have the error's default message, or none. */
+    private static void setErrorMessage(ApiMessage response, int version, @Nullable String message) {
+        if (response instanceof FindCoordinatorResponseData data && version <= 3) {
+            data.setErrorMessage(message);
+        } else if (response instanceof ConsumerGroupHeartbeatResponseData data) {
+            data.setErrorMessage(message);
+        } else if (response instanceof ShareGroupHeartbeatResponseData data) {
+            data.setErrorMessage(message);
+        } else if (response instanceof StreamsGroupHeartbeatResponseData data) {
+            data.setErrorMessage(message);
+        } else if (response instanceof DescribeConfigsResponseData data) {
+            data.results().forEach(result -> result.setErrorMessage(message));
+        } else if (response instanceof DeleteTopicsResponseData data) {
+            data.responses().forEach(topic -> topic.setErrorMessage(message));
+        }
     }
 
     private static @Nullable String findUnsupportedFeature(ApiMessage body) {

@@ -9,6 +9,7 @@ import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.kafka.KafkaClients;
 import io.sitemirror.worker.route.Route;
 import io.sitemirror.worker.route.SiteSlots;
+import io.sitemirror.worker.status.ProblemRegistry;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -57,7 +58,7 @@ public final class RouteSwitch {
      * @throws IOException if the target is unreachable or not ready, or another site is unreachable and the numbering would change
      */
     public Route switchRoute(String name, String targetSite, int slotCount) throws IOException, InterruptedException {
-        List<String> sites = List.copyOf(clientsBySite.keySet());
+        List<String> sites = List.copyOf(deployment.getSharedConfig().sites().keySet());
         Route route = new Route(
                 name,
                 1,
@@ -65,7 +66,7 @@ public final class RouteSwitch {
                 new SiteSlots(slotCount, sites),
                 System.currentTimeMillis());
         List<String> reachableSites;
-        try (RouteWatcher watcher = new RouteWatcher(name, clientsBySite, unused -> {})) {
+        try (RouteWatcher watcher = new RouteWatcher(name, clientsBySite, new ProblemRegistry(), unused -> {})) {
             long deadlineNanos = System.nanoTime() + REQUIRED_SITE_TIMEOUT.toNanos();
             while (true) {
                 reachableSites = watcher.awaitSites(OPTIONAL_SITE_TIMEOUT);
@@ -75,7 +76,8 @@ public final class RouteSwitch {
                 }
                 // An unreachable site could hold another numbering.
                 boolean renumbers = latest == null || !latest.slots().equals(route.slots());
-                List<String> requiredSites = renumbers ? sites : List.of(route.activeSite());
+                List<String> requiredSites =
+                        renumbers ? List.copyOf(clientsBySite.keySet()) : List.of(route.activeSite());
                 if (reachableSites.containsAll(requiredSites)) {
                     if (latest != null
                             && !latest.activeSite().equals(route.activeSite())

@@ -3,33 +3,43 @@ package io.sitemirror.gateway.route;
 import io.sitemirror.gateway.site.TopicTail;
 import io.sitemirror.worker.kafka.KafkaClients;
 import io.sitemirror.worker.route.Route;
+import io.sitemirror.worker.status.ProblemRegistry;
 import java.time.Duration;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Follows a route at every site. It needs no quorum: with only its active site reachable, a gateway keeps serving. */
 public final class RouteWatcher implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(RouteWatcher.class);
-
-    private final Map<String, TopicTail> tails = new LinkedHashMap<>();
+    private final Map<String, TopicTail> tails = new ConcurrentSkipListMap<>();
+    private final ProblemRegistry problems;
     private final String name;
     private final Consumer<Route> listener;
     private @Nullable Route latestRoute;
     private @Nullable Route reportedRoute;
 
     /** {@code listener} receives each later generation, on any thread but one at a time. */
-    public RouteWatcher(String name, Map<String, KafkaClients> clientsBySite, Consumer<Route> listener) {
+    public RouteWatcher(
+            String name, Map<String, KafkaClients> clientsBySite, ProblemRegistry problems, Consumer<Route> listener) {
         this.name = name;
+        this.problems = problems;
         this.listener = listener;
-        clientsBySite.forEach((site, clients) ->
-                tails.put(site, new TopicTail(clients, site, Route.TOPIC, this::applyRecord, this::reportRoute)));
+        clientsBySite.forEach(this::addSite);
+    }
+
+    /** Follows the route at {@code site} too, unless it does already. */
+    public synchronized void addSite(String site, KafkaClients clients) {
+        tails.computeIfAbsent(
+                site, unused -> new TopicTail(clients, site, Route.TOPIC, this::applyRecord, this::reportRoute));
+    }
+
+    public void removeSite(String site) {
+        Optional.ofNullable(tails.remove(site)).ifPresent(TopicTail::close);
     }
 
     /** Waits until every site has been read to its end, at most for {@code timeout}, and returns those that have. */
@@ -58,7 +68,11 @@ public final class RouteWatcher implements AutoCloseable {
             return;
         }
         if (latestRoute != null && !route.slots().isExtensionOf(latestRoute.slots())) {
-            LOG.error("Ignoring {}, because it would renumber the partitions of {}", route, latestRoute);
+            problems.report(
+                    "route_renumbered",
+                    name,
+                    "The gateway ignores " + route + ", which would renumber the partitions of " + latestRoute + ".",
+                    "Define a route with another name, and restart the gateways and their clients with it.");
             return;
         }
         latestRoute = route;

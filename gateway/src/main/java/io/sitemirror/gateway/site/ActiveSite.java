@@ -5,11 +5,11 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import io.sitemirror.gateway.log.SearchingLookup;
 import io.sitemirror.gateway.numbering.Namespace;
 import io.sitemirror.worker.config.MirrorConfig;
-import io.sitemirror.worker.kafka.KafkaClients;
 import io.sitemirror.worker.link.netty.NettyTransport;
 import io.sitemirror.worker.proto.GatewayAnswer;
 import io.sitemirror.worker.proto.GatewayQuery;
 import io.sitemirror.worker.route.Route;
+import io.sitemirror.worker.status.ProblemRegistry;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -28,15 +28,17 @@ public final class ActiveSite implements AutoCloseable {
     private final RestoreCheck restoreCheck;
     private final CompletableFuture<SiteContext> context;
 
-    /** Starts to load the site's state. {@code config} must have the secrets of the route's active site. */
-    public ActiveSite(MirrorConfig config, Route route, GatewayMemory memory) throws IOException {
+    /** Starts to load the state of the route's active site. */
+    public ActiveSite(Deployment deployment, Route route, GatewayMemory memory, ProblemRegistry problems)
+            throws IOException {
         long startNanos = System.nanoTime();
         this.route = route;
         this.memory = memory;
         String site = route.activeSite();
         Namespace namespace = new Namespace(route.slots(), site);
-        transport = NettyTransport.startClient(site, config);
-        brokers = new BrokerAccess(new KafkaClients(config.getSite(site).kafkaProperties()));
+        transport = NettyTransport.startClient(site, deployment.observeConfig(site), problems);
+        MirrorConfig config = deployment.getConfig(site);
+        brokers = new BrokerAccess(deployment.getClients(site));
         workers = new WorkerClient(
                 transport, brokers.getScheduler(), site, config.getSite(site).workers());
         WorkerProvenance.Source source = new WorkerProvenance.Source(

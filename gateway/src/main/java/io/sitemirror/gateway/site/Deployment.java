@@ -1,36 +1,137 @@
 package io.sitemirror.gateway.site;
 
-import static java.util.Objects.requireNonNull;
-
+import io.sitemirror.worker.config.BrokerCredentialsReloader;
 import io.sitemirror.worker.config.ConfigReader;
+import io.sitemirror.worker.config.ConfigReloader;
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.kafka.KafkaClients;
+import io.sitemirror.worker.route.RouteSecurity;
+import io.sitemirror.worker.runtime.ObservableValue;
+import io.sitemirror.worker.status.Problem;
+import io.sitemirror.worker.status.ProblemRegistry;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 
-/** The configuration file, read once with the secrets of each site, because a gateway connects to all of them. */
+/** The configuration file as each site reads it, with that site's secrets, because a gateway connects to several. Thread-safe. */
 public final class Deployment {
-    private final Map<String, MirrorConfig> configsBySite = new LinkedHashMap<>();
+    private final Map<String, Site> sites = new ConcurrentHashMap<>();
+    private final Path configFile;
+    private final Function<MirrorConfig, Collection<String>> selectSites;
+    private volatile MirrorConfig sharedConfig;
+    private volatile List<String> selectedSites;
 
-    /** @throws InvalidConfigException if the file is invalid for any site */
+    /** Uses all sites. */
     public Deployment(Path configFile) {
-        ConfigReader.read(configFile, null)
-                .sites()
-                .keySet()
-                .forEach(site -> configsBySite.put(site, ConfigReader.read(configFile, site)));
+        this(configFile, config -> config.sites().keySet());
     }
 
-    /** Returns each site's client factory, in file order. */
+    private Deployment(Path configFile, Function<MirrorConfig, Collection<String>> selectSites) {
+        this.configFile = configFile;
+        this.selectSites = selectSites;
+        sharedConfig = ConfigReader.read(configFile, null);
+        selectedSites = List.copyOf(selectSites.apply(sharedConfig));
+        selectedSites.forEach(this::loadSite);
+    }
+
+    /**
+     * Uses the sites of a route, so that the secrets of the others need not exist.
+     *
+     * @throws InvalidConfigException if the file is invalid for one of them
+     */
+    public static Deployment readForRoute(Path configFile, String routeName) {
+        return new Deployment(configFile, config -> config.getRoute(routeName).sites());
+    }
+
+    /** Returns the settings that are equal at all sites. */
+    public MirrorConfig getSharedConfig() {
+        return sharedConfig;
+    }
+
+    /** Returns the sites in use. */
+    public List<String> listSites() {
+        return selectedSites;
+    }
+
+    /** Returns the client factory of each site in use. */
     public Map<String, KafkaClients> createClients() {
         Map<String, KafkaClients> clients = new LinkedHashMap<>();
-        configsBySite.forEach((site, config) ->
-                clients.put(site, new KafkaClients(config.getSite(site).kafkaProperties())));
+        listSites().forEach(site -> clients.put(site, getClients(site)));
         return clients;
+    }
+
+    /** Returns a factory whose clients follow the renewed credentials of {@code site}. */
+    public KafkaClients getClients(String site) {
+        return loadSite(site).clients;
     }
 
     /** @throws IllegalArgumentException if {@code site} is not configured */
     public MirrorConfig getConfig(String site) {
-        return requireNonNull(configsBySite.get(MirrorConfig.findSite(site, configsBySite.keySet())));
+        return observeConfig(site).get();
+    }
+
+    public ObservableValue<MirrorConfig> observeConfig(String site) {
+        return loadSite(site).config;
+    }
+
+    /** Returns why gateways refuse the Kafka properties of the sites in use. */
+    public List<Problem> checkSecurity() {
+        Map<String, Map<String, String>> propertiesBySite = new LinkedHashMap<>();
+        listSites()
+                .forEach(site ->
+                        propertiesBySite.put(site, getConfig(site).getSite(site).kafkaProperties()));
+        return RouteSecurity.checkProperties(propertiesBySite);
+    }
+
+    /**
+     * Applies changes of the file and of the credentials of {@code site}. It blocks while it logs in.
+     *
+     * @throws IllegalArgumentException if the file has lost the route. The previous sites stay in use.
+     */
+    public void pollChanges(String site) {
+        Site loaded = loadSite(site);
+        MirrorConfig previous = loaded.config.get();
+        loaded.configReloader.pollFile();
+        loaded.credentialsReloader.pollCredentials(loaded.clients::renewCredentials);
+        MirrorConfig current = loaded.config.get();
+        if (!current.equals(previous)) {
+            selectedSites = List.copyOf(selectSites.apply(current));
+            sharedConfig = current;
+        }
+    }
+
+    public List<Problem> listProblems() {
+        return sites.values().stream()
+                .flatMap(site -> site.problems.getProblems().stream())
+                .distinct()
+                .toList();
+    }
+
+    private Site loadSite(String name) {
+        Site site = sites.get(name);
+        return site != null
+                ? site
+                : sites.computeIfAbsent(
+                        MirrorConfig.findSite(name, sharedConfig.sites().keySet()),
+                        found -> new Site(configFile, found));
+    }
+
+    private static final class Site {
+        final ProblemRegistry problems = new ProblemRegistry();
+        final ObservableValue<MirrorConfig> config;
+        final ConfigReloader configReloader;
+        final BrokerCredentialsReloader credentialsReloader;
+        final KafkaClients clients;
+
+        Site(Path configFile, String name) {
+            config = new ObservableValue<>(ConfigReader.read(configFile, name));
+            configReloader = new ConfigReloader(configFile, name, config, problems);
+            credentialsReloader = new BrokerCredentialsReloader(name, config::get, problems, System::nanoTime);
+            clients = new KafkaClients(config.get().getSite(name).kafkaProperties());
+        }
     }
 }

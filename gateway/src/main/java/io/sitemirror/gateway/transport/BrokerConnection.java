@@ -7,6 +7,8 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.sitemirror.gateway.monitoring.CloseReason;
+import io.sitemirror.worker.http.Response;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -107,7 +109,12 @@ final class BrokerConnection extends ChannelInboundHandlerAdapter implements Bro
                 .setCorrelationId(nextCorrelationId++)
                 .setClientId(clientId);
         return FrameWriter.writeFrame(
-                channel, header, ApiKeys.forId(request.apiKey()).requestHeaderVersion(version), request, version);
+                channel,
+                header,
+                ApiKeys.forId(request.apiKey()).requestHeaderVersion(version),
+                request,
+                version,
+                size -> {});
     }
 
     private static ApiMessage parseResponse(Call call, ByteBuffer buffer) {
@@ -124,9 +131,9 @@ final class BrokerConnection extends ChannelInboundHandlerAdapter implements Bro
     }
 
     private IOException createCloseException() {
-        return new IOException(
+        return new CloseException(
+                failure == null || closedLocally ? CloseReason.OTHER : CloseReason.BROKER,
                 "The connection to the broker " + channel.remoteAddress() + " has ended"
-                        + (failure == null ? "" : ": " + failure),
-                failure);
+                        + (failure == null ? "" : ": " + failure));
     }
 }

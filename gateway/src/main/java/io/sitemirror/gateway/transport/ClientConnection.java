@@ -1,17 +1,24 @@
 package io.sitemirror.gateway.transport;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.ssl.NotSslRecordException;
+import io.sitemirror.gateway.monitoring.CloseReason;
+import io.sitemirror.gateway.monitoring.Monitor;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
+import javax.net.ssl.SSLException;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.message.ResponseHeaderData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
@@ -27,29 +34,45 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     private static final int MAX_QUEUED_FRAME_COUNT = 8;
     private static final int MAX_OVERLAPPING_REQUEST_COUNT = 5;
 
+    /** A smaller parsed request never waits for memory, so that heartbeats and usual commits are not delayed. */
+    private static final int MIN_BUDGETED_HEAP_BYTES = 4 << 10;
+
+    private static final long HEAP_RETRY_MS = 20;
+
+    /** What the connections of one gateway share. */
+    record Shared(Limits limits, MemoryBudget heapBudget, ClientRegistry clients, Monitor monitor) {}
+
     private record Exchange(Request request, Frame frame, CompletableFuture<Reply> reply) {}
 
     private final ArrayDeque<Frame> queuedFrames = new ArrayDeque<>(2);
     private final ArrayDeque<Exchange> exchanges = new ArrayDeque<>(2);
     private final Channel channel;
     private final FrameDecoder decoder;
+    private final Shared shared;
     private final Limits limits;
     private @Nullable RequestHandler handler;
     private long queuedBytes;
     private long startedWriteCount;
     private long completedWriteCount;
     private boolean advancing;
+    private boolean admitted;
+    private boolean confirming;
+    /** While the first queued request waits for the heap budget, what it needs; otherwise 0. */
+    private long awaitedHeapBytes;
 
+    private boolean checkedAwaitingHeap;
     private long checkedFrameIndex = -1;
     private long checkedWriteCount;
     private long checkedRequestCount;
     private long requestCount;
     private Duration idleTime = Duration.ZERO;
 
-    ClientConnection(Channel channel, FrameDecoder decoder, Limits limits) {
+    ClientConnection(Channel channel, FrameDecoder decoder, Shared shared) {
         this.channel = channel;
         this.decoder = decoder;
-        this.limits = limits;
+        this.shared = shared;
+        limits = shared.limits();
+        decoder.setLargeFrameAdmission(this::checkAuthentication);
         long intervalMs = limits.transferTimeout().toMillis();
         var timer = channel.eventLoop()
                 .scheduleWithFixedDelay(this::checkTimeouts, intervalMs, intervalMs, TimeUnit.MILLISECONDS);
@@ -82,15 +105,48 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         closeConnection(cause);
     }
 
-    void closeConnection(Throwable cause) {
-        if (channel.isOpen()) {
-            LOG.info(
-                    "Closing the connection of {}: {}",
-                    channel.remoteAddress(),
-                    Failures.unwrap(cause).toString());
-            LOG.debug("The cause of the close", cause);
-            channel.close();
+    void closeConnection(Throwable failure) {
+        if (!channel.isOpen()) {
+            return;
         }
+        Throwable cause = Failures.unwrap(failure);
+        if (cause instanceof CloseException close) {
+            shared.monitor()
+                    .reportClose(close.getReason(), channel.remoteAddress(), String.valueOf(close.getMessage()));
+        } else if (cause.getCause() instanceof SSLException tlsFailure) {
+            // Netty's message for a plaintext request has its bytes, which can be a password.
+            shared.monitor()
+                    .reportClose(
+                            CloseReason.MALFORMED,
+                            channel.remoteAddress(),
+                            tlsFailure instanceof NotSslRecordException
+                                    ? "It does not use TLS"
+                                    : tlsFailure.toString());
+        } else {
+            shared.monitor().reportClose(CloseReason.OTHER, channel.remoteAddress(), cause.toString());
+            if (!(cause instanceof IOException || cause instanceof ApiException)) {
+                LOG.warn("Closing the connection of {}", channel.remoteAddress(), cause);
+            }
+        }
+        channel.close();
+    }
+
+    /** Returns whether the client is authenticated. If that is unknown, its broker is asked, and a refusal closes the connection. */
+    private boolean checkAuthentication() {
+        if (handler == null || handler.isAuthenticated()) {
+            return handler != null;
+        }
+        if (!confirming) {
+            confirming = true;
+            handler.confirmAuthentication().whenComplete((unused, failure) -> {
+                if (failure == null) {
+                    advanceRequests();
+                } else {
+                    closeConnection(failure);
+                }
+            });
+        }
+        return false;
     }
 
     /** Futures and writes can complete inside this method, so it ignores nested calls and loops instead. */
@@ -105,7 +161,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
                 if (!exchanges.isEmpty() && exchanges.element().reply().isDone()) {
                     finishExchange(exchanges.remove());
                 } else if (canStartRequest()) {
-                    startRequest(currentHandler, queuedFrames.remove());
+                    startRequest(currentHandler);
                 } else {
                     break;
                 }
@@ -113,17 +169,20 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         } finally {
             advancing = false;
         }
-        decoder.setMaxFrameBytes(
-                currentHandler.isAuthenticated()
-                        ? limits.maxRequestBytes()
-                        : Math.min(limits.maxRequestBytes(), Limits.MAX_UNAUTHENTICATED_REQUEST_BYTES));
+        if (!admitted && requestCount > 0 && currentHandler.isAuthenticated()) {
+            admitted = true;
+            shared.clients().markAuthenticated(channel);
+        }
         decoder.setPaused(
                 channel,
                 queuedFrames.size() >= MAX_QUEUED_FRAME_COUNT || queuedBytes >= FrameDecoder.MIN_BUDGETED_BYTES);
     }
 
     private boolean canStartRequest() {
-        if (queuedFrames.isEmpty() || completedWriteCount < startedWriteCount || !channel.isOpen()) {
+        if (queuedFrames.isEmpty()
+                || awaitedHeapBytes > 0
+                || completedWriteCount < startedWriteCount
+                || !channel.isOpen()) {
             return false;
         }
         if (exchanges.isEmpty()) {
@@ -137,20 +196,48 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
                 && next.getShort(next.readerIndex()) == ApiKeys.PRODUCE.id;
     }
 
-    private void startRequest(RequestHandler currentHandler, Frame frame) {
-        queuedBytes -= frame.getContent().readableBytes();
-        requestCount++;
-        Exchange exchange;
+    private void startRequest(RequestHandler currentHandler) {
+        ByteBuf content = queuedFrames.element().getContent();
+        Request request;
         try {
-            Request request = Request.parse(frame.getContent().nioBuffer());
-            exchange = new Exchange(request, frame, currentHandler.handleRequest(request));
+            request = Request.parse(content.nioBuffer());
         } catch (RuntimeException e) {
-            closeConnection(e);
-            frame.release();
+            closeConnection(new CloseException(
+                    e instanceof RecordTooLargeException ? CloseReason.OVERSIZED : CloseReason.MALFORMED,
+                    "The request is invalid: " + e));
             return;
         }
-        exchanges.add(exchange);
-        exchange.reply().whenComplete((reply, failure) -> advanceRequests());
+        if (getBudgetedBytes(request) > 0 && !shared.heapBudget().tryReserve(request.heapBytes())) {
+            // Only the frame is kept meanwhile.
+            awaitedHeapBytes = request.heapBytes();
+            awaitHeap();
+            return;
+        }
+        Frame frame = queuedFrames.remove();
+        queuedBytes -= content.readableBytes();
+        requestCount++;
+        shared.monitor().countRequest(request.getApi(), content.readableBytes());
+        CompletableFuture<Reply> reply;
+        try {
+            reply = currentHandler.handleRequest(request);
+        } catch (RuntimeException e) {
+            reply = failedFuture(e);
+        }
+        exchanges.add(new Exchange(request, frame, reply));
+        reply.whenComplete((unused, failure) -> advanceRequests());
+    }
+
+    private void awaitHeap() {
+        if (shared.heapBudget().hasRoom(awaitedHeapBytes)) {
+            awaitedHeapBytes = 0;
+            advanceRequests();
+        } else if (channel.isOpen()) {
+            channel.eventLoop().schedule(this::awaitHeap, HEAP_RETRY_MS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private static long getBudgetedBytes(Request request) {
+        return request.heapBytes() < MIN_BUDGETED_HEAP_BYTES ? 0 : request.heapBytes();
     }
 
     private void finishExchange(Exchange exchange) {
@@ -166,7 +253,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
                             .setCorrelationId(exchange.request().header().correlationId()),
                     exchange.request().getApi().responseHeaderVersion(reply.version()),
                     reply.body(),
-                    reply.version());
+                    reply.version(),
+                    shared.monitor()::countResponse);
             startedWriteCount++;
             Reply writtenReply = reply;
             write.addListener(unused -> completeWrite(writtenReply, write.cause()));
@@ -175,6 +263,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
             closeConnection(e);
         } finally {
             exchange.frame().release();
+            if (getBudgetedBytes(exchange.request()) > 0) {
+                shared.heapBudget().release(exchange.request().heapBytes());
+            }
         }
     }
 
@@ -192,15 +283,28 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         long frameIndex = decoder.getAwaitedFrameIndex();
         boolean idle = requestCount == checkedRequestCount && exchanges.isEmpty();
         idleTime = idle ? idleTime.plus(limits.transferTimeout()) : Duration.ZERO;
-        if (frameIndex >= 0 && frameIndex == checkedFrameIndex) {
-            closeConnection(new TimeoutException("A request is incomplete after " + limits.transferTimeout()));
+        if (confirming && !requireNonNull(handler).isAuthenticated()) {
+            closeAfterTimeout(CloseReason.TIMEOUT, "It has not authenticated");
+        } else if (frameIndex >= 0 && frameIndex == checkedFrameIndex) {
+            closeAfterTimeout(CloseReason.TIMEOUT, "A request is incomplete");
         } else if (completedWriteCount < checkedWriteCount) {
-            closeConnection(new TimeoutException("A response is unsent after " + limits.transferTimeout()));
+            closeAfterTimeout(CloseReason.TIMEOUT, "A response is unsent");
+        } else if (awaitedHeapBytes > 0 && checkedAwaitingHeap && requestCount == checkedRequestCount) {
+            closeAfterTimeout(CloseReason.MEMORY, "A request still waits for " + awaitedHeapBytes + " bytes of heap");
         } else if (idleTime.compareTo(limits.idleTimeout()) >= 0) {
             channel.close();
         }
         checkedFrameIndex = frameIndex;
         checkedWriteCount = startedWriteCount;
         checkedRequestCount = requestCount;
+        checkedAwaitingHeap = awaitedHeapBytes > 0;
+        if (channel.isOpen()) {
+            checkAuthentication();
+        }
+    }
+
+    private void closeAfterTimeout(CloseReason reason, String state) {
+        closeConnection(new CloseException(
+                reason, state + " after " + limits.transferTimeout().toMillis() + " ms"));
     }
 }

@@ -1,5 +1,7 @@
 package io.sitemirror.gateway.transport;
 
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
@@ -23,25 +25,30 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.GlobalEventExecutor;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.sitemirror.gateway.monitoring.CloseReason;
+import io.sitemirror.gateway.monitoring.Monitor;
 import io.sitemirror.worker.config.HostPort;
+import io.sitemirror.worker.http.MetricsWriter;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The threads, sockets and buffers of one gateway. Thread-safe. */
 public final class EventLoops implements AutoCloseable {
     /** The prefix of the event loops' thread names. */
     public static final String THREAD_NAME = "gateway-io";
 
-    private static final Logger LOG = LoggerFactory.getLogger(EventLoops.class);
     private static final int CONNECT_TIMEOUT_MS = 3_000;
     private static final int PAGE_BYTES = 8 << 10;
     /** Chunks of 16 MiB, so that the largest usual response is pooled. */
@@ -56,18 +63,19 @@ public final class EventLoops implements AutoCloseable {
             new AdaptiveRecvByteBufAllocator(16 << 10, 16 << 10, 256 << 10);
 
     private final EventLoopGroup group;
-    private final ChannelGroup clients = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
+    private final Map<HostPort, ChannelGroup> brokerChannels = new ConcurrentHashMap<>();
     /** Name resolution blocks, so it does not run on an event loop. */
     private final ExecutorService resolver =
             Executors.newFixedThreadPool(4, new DefaultThreadFactory("gateway-dns", true));
 
     private final ByteBufAllocator allocator;
-    private final Limits limits;
+    private final ClientConnection.Shared shared;
     private final MemoryBudget requestBudget;
     private final MemoryBudget responseBudget;
 
-    public EventLoops(int threadCount, Limits limits) {
-        this.limits = limits;
+    public EventLoops(int threadCount, Limits limits, Monitor monitor) {
+        shared = new ClientConnection.Shared(
+                limits, new MemoryBudget(limits.bufferedBytes()), new ClientRegistry(limits, monitor), monitor);
         group = new MultiThreadIoEventLoopGroup(
                 threadCount,
                 new DefaultThreadFactory(THREAD_NAME, true),
@@ -106,7 +114,36 @@ public final class EventLoops implements AutoCloseable {
 
     /** Closes the connections that were accepted before this call. */
     public void closeClients() {
-        clients.close();
+        shared.clients().listClients().forEach(Channel::close);
+    }
+
+    /** Closes the connections to all other brokers than {@code brokers}, and so those of their clients. */
+    public void retainBrokers(Collection<HostPort> brokers) {
+        brokerChannels.forEach((address, channels) -> {
+            if (!brokers.contains(address)) {
+                channels.close();
+            }
+        });
+    }
+
+    public void writeMetrics(MetricsWriter writer) {
+        writer.createSeries(List.of(true, false), authenticated -> Labels.of("authenticated", authenticated.toString()))
+                .addGauge("gateway_connections", "Open client connections.", shared.clients()::countClients);
+        writer.createSeries(
+                        Map.of(
+                                        "requests",
+                                        requestBudget,
+                                        "parsed_requests",
+                                        shared.heapBudget(),
+                                        "responses",
+                                        responseBudget)
+                                .entrySet(),
+                        entry -> Labels.of("budget", entry.getKey()))
+                .addGauge(
+                        "gateway_memory_budget_ratio",
+                        "The used part of a memory budget. Messages of 4 MiB wait above 0.5, and others above 1.",
+                        entry -> (double) entry.getValue().getUsedBytes()
+                                / shared.limits().bufferedBytes());
     }
 
     @Override
@@ -131,15 +168,12 @@ public final class EventLoops implements AutoCloseable {
             Channel channel,
             @Nullable TlsContext tls,
             Function<AcceptedClient, CompletableFuture<RequestHandler>> handlerFactory) {
-        if (clients.size() >= limits.maxConnectionCount()) {
-            LOG.warn("Refusing {}: maxConnectionCount is {}", channel.remoteAddress(), limits.maxConnectionCount());
-            channel.close();
+        if (!shared.clients().admitClient(channel)) {
             return;
         }
-        clients.add(channel);
-        FrameDecoder decoder = new FrameDecoder(requestBudget, Limits.MAX_UNAUTHENTICATED_REQUEST_BYTES);
+        FrameDecoder decoder = new FrameDecoder(requestBudget, shared.limits().maxRequestBytes());
         decoder.setPaused(channel, true);
-        ClientConnection connection = new ClientConnection(channel, decoder, limits);
+        ClientConnection connection = new ClientConnection(channel, decoder, shared);
         configureChannel(channel, tls, (InetSocketAddress) channel.remoteAddress(), decoder, connection);
         handlerFactory
                 .apply(new Client(channel))
@@ -183,7 +217,11 @@ public final class EventLoops implements AutoCloseable {
         public CompletableFuture<BrokerChannel> connectBroker(
                 HostPort address, @Nullable TlsContext tls, Runnable onRequestLost) {
             return CompletableFuture.supplyAsync(() -> new InetSocketAddress(address.host(), address.port()), resolver)
-                    .thenComposeAsync(resolved -> openChannel(resolved, tls, onRequestLost), channel.eventLoop());
+                    .thenComposeAsync(
+                            resolved -> openChannel(address, resolved, tls, onRequestLost), channel.eventLoop())
+                    .exceptionallyCompose(failure -> failedFuture(new CloseException(
+                            channel.isOpen() ? CloseReason.BROKER : CloseReason.OTHER,
+                            "Cannot connect to the broker " + address + ": " + Failures.unwrap(failure))));
         }
 
         @Override
@@ -192,15 +230,18 @@ public final class EventLoops implements AutoCloseable {
         }
 
         private CompletableFuture<BrokerChannel> openChannel(
-                InetSocketAddress address, @Nullable TlsContext tls, Runnable onRequestLost) {
+                HostPort name, InetSocketAddress address, @Nullable TlsContext tls, Runnable onRequestLost) {
             Channel broker = Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
             BrokerConnection connection = new BrokerConnection(broker, onRequestLost);
             configureChannel(
                     broker, tls, address, new FrameDecoder(responseBudget, Limits.MAX_RESPONSE_BYTES), connection);
             return toFuture(channel.eventLoop().register(broker))
                     .thenCompose(unused -> {
+                        brokerChannels
+                                .computeIfAbsent(name, key -> new DefaultChannelGroup(GlobalEventExecutor.INSTANCE))
+                                .add(broker);
                         channel.closeFuture().addListener(closed -> connection.close());
-                        // The delay lets the failed requests log their cause first.
+                        // The delay lets the failed requests report their cause first.
                         broker.closeFuture()
                                 .addListener(closed ->
                                         channel.eventLoop().schedule(() -> channel.close(), 1, TimeUnit.MILLISECONDS));

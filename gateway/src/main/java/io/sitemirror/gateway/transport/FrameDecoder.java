@@ -4,9 +4,10 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import java.io.IOException;
+import io.sitemirror.gateway.monitoring.CloseReason;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,9 +20,12 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
 
     private static final long BUDGET_RETRY_MS = 5;
 
+    private static final int TLS_HANDSHAKE_TYPE = 0x16;
+
     private final ArrayDeque<ByteBuf> inputs = new ArrayDeque<>(2);
     private final MemoryBudget budget;
-    private int maxFrameBytes;
+    private final int maxFrameBytes;
+    private BooleanSupplier largeFrameAdmission = () -> true;
     private int lengthByteCount;
     private int frameLength;
     private @Nullable Frame partialFrame;
@@ -34,8 +38,9 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
         this.maxFrameBytes = maxFrameBytes;
     }
 
-    void setMaxFrameBytes(int maxFrameBytes) {
-        this.maxFrameBytes = maxFrameBytes;
+    /** A frame of {@link #MIN_BUDGETED_BYTES} or more waits until {@code admission} returns true. */
+    void setLargeFrameAdmission(BooleanSupplier admission) {
+        largeFrameAdmission = admission;
     }
 
     /** Returns the index of the frame whose rest the peer has yet to send, or -1. */
@@ -86,10 +91,17 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
             lengthByteCount++;
         }
         if (lengthByteCount == Integer.BYTES && (frameLength <= 0 || frameLength > maxFrameBytes)) {
-            context.fireExceptionCaught(new IOException(
+            context.fireExceptionCaught(new CloseException(
+                    frameLength <= 0 || frameLength >>> 24 == TLS_HANDSHAKE_TYPE
+                            ? CloseReason.MALFORMED
+                            : CloseReason.OVERSIZED,
                     "The frame length %d is not between 1 and %d; the peer may use another security.protocol"
                             .formatted(frameLength, maxFrameBytes)));
             context.close();
+        } else if (lengthByteCount == Integer.BYTES
+                && frameLength >= MIN_BUDGETED_BYTES
+                && !largeFrameAdmission.getAsBoolean()) {
+            awaitBudget(context);
         }
     }
 
@@ -101,7 +113,7 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
                 deliverFrame(context, new Frame(input.readRetainedSlice(frameLength)));
                 return;
             }
-            if (budgeted && !budget.tryReserve(frameLength)) {
+            if (budgeted && !(largeFrameAdmission.getAsBoolean() && budget.tryReserve(frameLength))) {
                 awaitBudget(context);
                 return;
             }

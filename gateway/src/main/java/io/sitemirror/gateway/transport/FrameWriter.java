@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ObjectSerializationCache;
 import org.apache.kafka.common.protocol.Writable;
@@ -28,11 +29,18 @@ final class FrameWriter implements Writable {
         output.writeInt(size);
     }
 
-    /** Writes and flushes one frame. If serialization throws, nothing is written. */
+    /** Writes and flushes one frame, and passes its size to {@code sizeListener}. If serialization throws, nothing is written. */
     static ChannelFuture writeFrame(
-            Channel channel, ApiMessage header, short headerVersion, ApiMessage body, short version) {
+            Channel channel,
+            ApiMessage header,
+            short headerVersion,
+            ApiMessage body,
+            short version,
+            IntConsumer sizeListener) {
         ObjectSerializationCache cache = new ObjectSerializationCache();
-        FrameWriter writer = new FrameWriter(channel, header.size(cache, headerVersion) + body.size(cache, version));
+        int size = header.size(cache, headerVersion) + body.size(cache, version);
+        sizeListener.accept(size);
+        FrameWriter writer = new FrameWriter(channel, size);
         try {
             header.write(writer, cache, headerVersion);
             body.write(writer, cache, version);

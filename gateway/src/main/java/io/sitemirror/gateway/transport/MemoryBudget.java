@@ -2,19 +2,38 @@ package io.sitemirror.gateway.transport;
 
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Bounds the total size of frames. One frame may exceed the remainder, so that any size can pass. Thread-safe. */
+/** Bounds the total size of messages. One may exceed the remainder, so that any size can pass. Thread-safe. */
 final class MemoryBudget {
+    /** Messages of this size leave half of the budget to smaller ones. */
+    private static final int LARGE_MESSAGE_BYTES = 4 << 20;
+
+    private final long totalBytes;
     private final AtomicLong availableBytes;
 
     MemoryBudget(long bytes) {
+        totalBytes = bytes;
         availableBytes = new AtomicLong(bytes);
     }
 
-    boolean tryReserve(int bytes) {
-        return availableBytes.getAndUpdate(available -> available > 0 ? available - bytes : available) > 0;
+    boolean tryReserve(long bytes) {
+        long reserveBytes = getReserveBytes(bytes);
+        return availableBytes.getAndUpdate(available -> available > reserveBytes ? available - bytes : available)
+                > reserveBytes;
     }
 
-    void release(int bytes) {
+    void release(long bytes) {
         availableBytes.addAndGet(bytes);
+    }
+
+    boolean hasRoom(long bytes) {
+        return availableBytes.get() > getReserveBytes(bytes);
+    }
+
+    long getUsedBytes() {
+        return totalBytes - availableBytes.get();
+    }
+
+    private long getReserveBytes(long messageBytes) {
+        return messageBytes < LARGE_MESSAGE_BYTES ? 0 : totalBytes / 2;
     }
 }

@@ -1,10 +1,8 @@
 package io.sitemirror.gateway.transport;
 
 import java.nio.ByteBuffer;
-import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
-import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.jspecify.annotations.Nullable;
 
@@ -12,21 +10,25 @@ import org.jspecify.annotations.Nullable;
  * A client's request. It is valid until its {@link Reply} is complete.
  *
  * @param body null if kafka-clients does not know the request's version
+ * @param heapBytes an estimate of the heap that the request needs until then, apart from its records
  */
-public record Request(RequestHeader header, @Nullable ApiMessage body) {
+public record Request(RequestHeader header, @Nullable ApiMessage body, long heapBytes) {
+    /** It fits the longest client ID. */
+    private static final int MAX_HEADER_BYTES = 33 << 10;
+
     /** Parses a frame's content. Malformed or oversized input causes a {@link RuntimeException}. */
     public static Request parse(ByteBuffer buffer) {
-        RequestHeader header = RequestHeader.parse(buffer);
-        if (header.apiKey() != ApiKeys.PRODUCE && buffer.remaining() > Limits.MAX_CONTROL_REQUEST_BYTES) {
-            throw new InvalidRequestException("The %s request has %d bytes, but the limit is %d"
-                    .formatted(header.apiKey(), buffer.remaining(), Limits.MAX_CONTROL_REQUEST_BYTES));
-        }
+        ByteBuffer headerBuffer = buffer.slice().limit(Math.min(buffer.remaining(), MAX_HEADER_BYTES));
+        RequestHeader header = RequestHeader.parse(headerBuffer);
+        long headerBytes = headerBuffer.position()
+                + (long) header.data().unknownTaggedFields().size() * MeteredReader.FIELD_BYTES;
         if (!header.isApiVersionSupported()) {
-            return new Request(header, null);
+            return new Request(header, null, headerBytes);
         }
         ApiMessage body = header.apiKey().messageType.newRequest();
-        body.read(new ByteBufferAccessor(buffer), header.apiVersion());
-        return new Request(header, body);
+        MeteredReader reader = new MeteredReader(buffer.position(buffer.position() + headerBuffer.position()));
+        body.read(reader, header.apiVersion());
+        return new Request(header, body, headerBytes + reader.getHeapBytes());
     }
 
     public ApiKeys getApi() {

@@ -1,6 +1,9 @@
 package io.sitemirror.gateway.transport;
 
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.errors.AuthenticationException;
 
 /**
  * Serves one client connection, on its event loop. As on a broker, a request starts after the previous one is complete,
@@ -12,6 +15,13 @@ public interface RequestHandler {
 
     /** Returns false while the client may be unauthenticated, which limits the size of its requests. */
     boolean isAuthenticated();
+
+    /** Completes once {@link #isAuthenticated} is true, or fails if the client has not authenticated. */
+    default CompletableFuture<Void> confirmAuthentication() {
+        return isAuthenticated()
+                ? CompletableFuture.allOf()
+                : failedFuture(new AuthenticationException("The client has not authenticated"));
+    }
 
     void close();
 }

@@ -38,6 +38,7 @@ import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartition;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -69,7 +70,9 @@ class ClientSessionTest {
     @Test
     void answersEveryAdvertisedVersionInBothRoles() throws Exception {
         ApiVersionsResponseData versions = callSession(session, new ApiVersionsRequestData(), 3);
-        assertThat(versions.apiKeys()).hasSameSizeAs(SampleRequests.listRequests());
+        assertThat(versions.apiKeys())
+                .filteredOn(api -> !SupportedApis.EXPLAINED_APIS.contains(ApiKeys.forId(api.apiKey())))
+                .hasSameSizeAs(SampleRequests.listRequests());
         for (ApiMessage request : SampleRequests.listRequests()) {
             ApiVersion range = versions.apiKeys().find(request.apiKey());
             for (int version = Math.max(range.minVersion(), request.lowestSupportedVersion());

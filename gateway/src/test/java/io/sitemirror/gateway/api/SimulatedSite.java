@@ -9,6 +9,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.sitemirror.gateway.log.LogAccess;
 import io.sitemirror.gateway.log.PartitionLog;
 import io.sitemirror.gateway.log.SearchingLookup;
+import io.sitemirror.gateway.monitoring.Monitor;
 import io.sitemirror.gateway.numbering.Namespace;
 import io.sitemirror.gateway.numbering.VirtualNodes;
 import io.sitemirror.gateway.site.FetchStarts;
@@ -143,7 +144,8 @@ final class SimulatedSite implements BrokerChannel, Workers, LogAccess {
                 fetchStarts,
                 System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(ageMs));
         AdvertisedNodes nodes = new AdvertisedNodes(new VirtualNodes(new HostPort("gateway", 9_000), 10));
-        return new ClientSession(new SessionContext(ROUTE, site, role, nodes, brokerId, this), true);
+        return new ClientSession(
+                new SessionContext(ROUTE, site, role, nodes, brokerId, this, new Monitor(System::nanoTime)), true);
     }
 
     /** Passes the request and the response through their encodings. */

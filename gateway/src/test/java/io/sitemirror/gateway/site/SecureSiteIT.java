@@ -9,12 +9,14 @@ import io.sitemirror.gateway.ListenerOptions;
 import io.sitemirror.gateway.Listeners;
 import io.sitemirror.gateway.api.ListenerRole;
 import io.sitemirror.gateway.log.SearchingLookup;
+import io.sitemirror.gateway.monitoring.Monitor;
 import io.sitemirror.gateway.numbering.Namespace;
 import io.sitemirror.gateway.numbering.VirtualNodes;
 import io.sitemirror.gateway.testing.FreePorts;
 import io.sitemirror.gateway.testing.RawClient;
 import io.sitemirror.gateway.testing.TlsProperties;
 import io.sitemirror.gateway.transport.Limits;
+import io.sitemirror.gateway.transport.TlsContext;
 import io.sitemirror.worker.config.HostPort;
 import io.sitemirror.worker.history.HistoryCodec;
 import io.sitemirror.worker.history.HistoryEntry;
@@ -36,6 +38,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.ScramCredentialInfo;
 import org.apache.kafka.clients.admin.ScramMechanism;
@@ -45,12 +48,15 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AccessControlEntry;
 import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclBindingFilter;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.GroupAuthorizationException;
 import org.apache.kafka.common.errors.SaslAuthenticationException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
@@ -151,7 +157,7 @@ class SecureSiteIT {
 
     @Test
     void clientWritesAndReadsWithItsOwnScramCredentials() throws Exception {
-        String value = "x".repeat(200_000);
+        String value = "x".repeat(900_000);
         try (var producer = createProducer(createUserProperties(consumerPort + LISTENER_PORT_COUNT, PASSWORD));
                 var consumer = createConsumer("billing", PASSWORD)) {
             producer.send(new ProducerRecord<>("open", value)).get();
@@ -232,6 +238,28 @@ class SecureSiteIT {
         }
     }
 
+    @Test
+    void administrationIsToldWhyItFails() {
+        try (Admin client = Admin.create(new HashMap<>(createUserProperties(consumerPort, PASSWORD)))) {
+            ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, "open");
+            List<KafkaFuture<?>> results = List.of(
+                    client.createTopics(List.of(new NewTopic("new", 1, (short) 1)))
+                            .all(),
+                    client.deleteTopics(List.of("open")).all(),
+                    client.createPartitions(Map.of("open", NewPartitions.increaseTo(2)))
+                            .all(),
+                    client.describeConfigs(List.of(topic)).all(),
+                    client.incrementalAlterConfigs(Map.of(topic, List.of())).all(),
+                    client.describeAcls(AclBindingFilter.ANY).values(),
+                    client.createAcls(List.of(allowOperation(ResourceType.TOPIC, "secret", AclOperation.ALL)))
+                            .all(),
+                    client.deleteAcls(List.of(AclBindingFilter.ANY)).all());
+            assertThat(results)
+                    .allSatisfy(result -> assertThatThrownBy(result::get)
+                            .hasMessageContaining("The SiteMirror gateway does not support"));
+        }
+    }
+
     private static void startGateway() throws Exception {
         Namespace namespace = new Namespace(ROUTE.slots(), ROUTE.activeSite());
         brokers = new BrokerAccess(new KafkaClients(siteProperties));
@@ -261,7 +289,8 @@ class SecureSiteIT {
                         createListener(ListenerRole.CONSUMERS, consumerPort),
                         createListener(ListenerRole.PRODUCERS, consumerPort + LISTENER_PORT_COUNT)),
                 1,
-                Limits.DEFAULT);
+                Limits.DEFAULT,
+                new Monitor(System::nanoTime));
         listeners.serveRoute(ROUTE, completedFuture(site), BrokerSecurity.fromProperties(siteProperties));
     }
 
@@ -288,7 +317,8 @@ class SecureSiteIT {
                 role,
                 new HostPort("127.0.0.1", port),
                 new VirtualNodes(new HostPort("localhost", port), 1),
-                TlsProperties.toStrings(cluster.brokers().get(0).config().originalsWithPrefix("ssl.", false)));
+                TlsContext.createForListener(TlsProperties.toStrings(
+                        cluster.brokers().get(0).config().originalsWithPrefix("ssl.", false))));
     }
 
     private static AclBinding allowOperation(ResourceType type, String name, AclOperation operation) {

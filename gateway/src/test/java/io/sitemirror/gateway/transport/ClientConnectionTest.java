@@ -2,10 +2,13 @@ package io.sitemirror.gateway.transport;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.sitemirror.gateway.monitoring.Monitor;
 import io.sitemirror.gateway.testing.RawClient;
 import io.sitemirror.worker.config.HostPort;
+import io.sitemirror.worker.status.Problem;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -13,12 +16,21 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
@@ -39,6 +51,9 @@ class ClientConnectionTest {
     private final AtomicInteger closedCount = new AtomicInteger();
     private volatile boolean authenticated = true;
     private volatile Function<Request, CompletableFuture<Reply>> responder = ClientConnectionTest::echoRequest;
+    private final Monitor monitor = new Monitor(System::nanoTime);
+    private final AtomicInteger openedCount = new AtomicInteger();
+    private volatile Executor loopExecutor;
     private EventLoops loops;
     private int port;
 
@@ -50,7 +65,7 @@ class ClientConnectionTest {
     @Test
     void answersFragmentedAndPipelinedRequestsInOrder() throws Exception {
         // The budget admits one large request at a time.
-        listen(new Limits(10, MAX_REQUEST_BYTES, 1, LONG_TIMEOUT, LONG_TIMEOUT));
+        listen(new Limits(10, 10, MAX_REQUEST_BYTES, 1, LONG_TIMEOUT, LONG_TIMEOUT));
         Random random = new Random(1);
         try (RawClient client = RawClient.connect(port)) {
             List<byte[]> payloads = new ArrayList<>();
@@ -100,7 +115,7 @@ class ClientConnectionTest {
     @ParameterizedTest
     @ValueSource(ints = {-1, 0, MAX_REQUEST_BYTES + 1, 0x1603_0100})
     void closesAfterAnInvalidLength(int length) throws Exception {
-        listen(new Limits(10, MAX_REQUEST_BYTES, 1, LONG_TIMEOUT, LONG_TIMEOUT));
+        listen(new Limits(10, 10, MAX_REQUEST_BYTES, 1, LONG_TIMEOUT, LONG_TIMEOUT));
         try (RawClient client = RawClient.connect(port)) {
             client.writeBytes(ByteBuffer.allocate(4).putInt(length).array());
             assertThat(client.awaitClose()).isZero();
@@ -119,7 +134,7 @@ class ClientConnectionTest {
 
     @Test
     void incompleteRequestIsClosedAndReleasesItsMemory() throws Exception {
-        listen(new Limits(10, MAX_REQUEST_BYTES, 1, Duration.ofMillis(500), LONG_TIMEOUT));
+        listen(new Limits(10, 10, MAX_REQUEST_BYTES, 1, Duration.ofMillis(500), LONG_TIMEOUT));
         var request = new SaslAuthenticateRequestData().setAuthBytes(new byte[100_000]);
         try (RawClient slow = RawClient.connect(port);
                 RawClient other = RawClient.connect(port)) {
@@ -133,7 +148,7 @@ class ClientConnectionTest {
 
     @Test
     void clientThatDoesNotReadGetsNoFurtherResponsesAndIsClosed() throws Exception {
-        listen(new Limits(10, MAX_REQUEST_BYTES, 1, SHORT_TIMEOUT, LONG_TIMEOUT));
+        listen(new Limits(10, 10, MAX_REQUEST_BYTES, 1, SHORT_TIMEOUT, LONG_TIMEOUT));
         responder = request -> completedFuture(
                 request.createReply(new SaslAuthenticateResponseData().setAuthBytes(new byte[2 << 20])));
         try (RawClient client = RawClient.connect(port)) {
@@ -149,7 +164,7 @@ class ClientConnectionTest {
 
     @Test
     void closesAnIdleConnection() throws Exception {
-        listen(new Limits(10, MAX_REQUEST_BYTES, 1, SHORT_TIMEOUT, SHORT_TIMEOUT));
+        listen(new Limits(10, 10, MAX_REQUEST_BYTES, 1, SHORT_TIMEOUT, SHORT_TIMEOUT));
         try (RawClient client = RawClient.connect(port)) {
             assertThat(client.awaitClose()).isZero();
         }
@@ -157,13 +172,114 @@ class ClientConnectionTest {
 
     @Test
     void refusesConnectionsBeyondTheLimit() throws Exception {
-        listen(new Limits(1, MAX_REQUEST_BYTES, 1, LONG_TIMEOUT, LONG_TIMEOUT));
+        listen(new Limits(1, 10, MAX_REQUEST_BYTES, 1, LONG_TIMEOUT, LONG_TIMEOUT));
         try (RawClient first = RawClient.connect(port)) {
             first.sendRequest(new SaslAuthenticateRequestData(), 2, SaslAuthenticateResponseData.class);
             try (RawClient second = RawClient.connect(port)) {
                 assertThat(second.awaitClose()).isZero();
             }
         }
+    }
+
+    @Test
+    void idleUnauthenticatedConnectionsDisplaceNeitherClientsNorNewLogins() throws Exception {
+        listen(new Limits(10, 1, MAX_REQUEST_BYTES, 1, LONG_TIMEOUT, LONG_TIMEOUT));
+        try (RawClient client = RawClient.connect(port)) {
+            sendEcho(client, 1);
+            try (RawClient idle = RawClient.connect(port)) {
+                await().until(() -> openedCount.get() == 2);
+                try (RawClient early = RawClient.connect(port)) {
+                    assertThat(early.awaitClose()).isZero();
+                }
+                await().ignoreExceptions().untilAsserted(() -> {
+                    try (RawClient later = RawClient.connect(port)) {
+                        sendEcho(later, 1);
+                    }
+                });
+                assertThat(idle.awaitClose()).isZero();
+            }
+            sendEcho(client, 1);
+        }
+        assertThat(listProblemSubjects()).containsExactly("unauthenticated_limit");
+    }
+
+    @Test
+    void clientThatNeverAuthenticatesIsClosedAlthoughItSendsRequests() throws Exception {
+        listen(new Limits(10, 10, MAX_REQUEST_BYTES, 1, SHORT_TIMEOUT, LONG_TIMEOUT));
+        authenticated = false;
+        try (RawClient client = RawClient.connect(port)) {
+            await().untilAsserted(
+                            () -> assertThatThrownBy(() -> sendEcho(client, 1)).isInstanceOf(IOException.class));
+        }
+    }
+
+    @Test
+    void parsedRequestWaitsForTheHeapThatAnotherHolds() throws Exception {
+        listen(new Limits(10, 10, MAX_REQUEST_BYTES, 100_000, LONG_TIMEOUT, LONG_TIMEOUT));
+        CompletableFuture<Void> release = new CompletableFuture<>();
+        responder = request -> request.getApi() == ApiKeys.METADATA
+                ? release.thenApplyAsync(unused -> request.createReply(new MetadataResponseData()), loopExecutor)
+                : echoRequest(request);
+        try (RawClient first = RawClient.connect(port);
+                RawClient second = RawClient.connect(port);
+                RawClient small = RawClient.connect(port)) {
+            // It has 3 KB on the wire.
+            first.writeBytes(first.encodeRequest(createMetadataRequest(1_000), 4));
+            await().until(() -> startedCount.get() == 1);
+            second.writeBytes(second.encodeRequest(createMetadataRequest(1_000), 4));
+            for (int count = 0; count < 20; count++) {
+                sendEcho(small, 100);
+            }
+            assertThat(startedCount).hasValue(21);
+
+            release.complete(null);
+            first.readResponse(MetadataResponseData.class);
+            assertThat(second.readResponse(MetadataResponseData.class).topics()).isEmpty();
+        }
+    }
+
+    @Test
+    void requestThatWouldExpandBeyondTheLimitIsNotParsedToItsEnd() throws Exception {
+        listen(Limits.DEFAULT);
+        try (RawClient client = RawClient.connect(port)) {
+            client.writeBytes(client.encodeRequest(createMetadataRequest(300_000), 4));
+            assertThat(client.awaitClose()).isZero();
+        }
+        assertThat(startedCount).hasValue(0);
+        assertThat(listProblemSubjects()).containsExactly("oversized");
+    }
+
+    @Test
+    void acceptsACommitOf200000Partitions() throws Exception {
+        listen(Limits.DEFAULT);
+        responder = request -> completedFuture(request.createReply(new OffsetCommitResponseData()));
+        OffsetCommitRequestTopic topic = new OffsetCommitRequestTopic()
+                .setName("orders")
+                .setPartitions(Collections.nCopies(200_000, new OffsetCommitRequestPartition()));
+        try (RawClient client = RawClient.connect(port)) {
+            var request = new OffsetCommitRequestData().setTopics(List.of(topic));
+            assertThat(client.sendRequest(request, 9, OffsetCommitResponseData.class)
+                            .topics())
+                    .isEmpty();
+        }
+    }
+
+    private List<String> listProblemSubjects() {
+        return monitor.getProblems().getProblems().stream()
+                .map(Problem::subject)
+                .toList();
+    }
+
+    private static MetadataRequestData createMetadataRequest(int topicCount) {
+        return new MetadataRequestData()
+                .setTopics(Collections.nCopies(topicCount, new MetadataRequestTopic().setName("t")));
+    }
+
+    private static void sendEcho(RawClient client, int size) throws IOException {
+        var request = new SaslAuthenticateRequestData().setAuthBytes(new byte[size]);
+        assertThat(client.sendRequest(request, 2, SaslAuthenticateResponseData.class)
+                        .authBytes())
+                .hasSize(size);
     }
 
     private static CompletableFuture<Reply> echoRequest(Request request) {
@@ -187,26 +303,27 @@ class ClientConnectionTest {
     }
 
     private void listen(Limits limits) throws IOException {
-        loops = new EventLoops(1, limits);
-        port = loops.listen(
-                new HostPort("127.0.0.1", 0),
-                null,
-                client -> completedFuture(new RequestHandler() {
-                    @Override
-                    public CompletableFuture<Reply> handleRequest(Request request) {
-                        startedCount.incrementAndGet();
-                        return responder.apply(request);
-                    }
+        loops = new EventLoops(1, limits, monitor);
+        port = loops.listen(new HostPort("127.0.0.1", 0), null, client -> {
+            loopExecutor = client.getExecutor();
+            openedCount.incrementAndGet();
+            return completedFuture(new RequestHandler() {
+                @Override
+                public CompletableFuture<Reply> handleRequest(Request request) {
+                    startedCount.incrementAndGet();
+                    return responder.apply(request);
+                }
 
-                    @Override
-                    public boolean isAuthenticated() {
-                        return authenticated;
-                    }
+                @Override
+                public boolean isAuthenticated() {
+                    return authenticated;
+                }
 
-                    @Override
-                    public void close() {
-                        closedCount.incrementAndGet();
-                    }
-                }));
+                @Override
+                public void close() {
+                    closedCount.incrementAndGet();
+                }
+            });
+        });
     }
 }

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sitemirror.gateway.monitoring.Monitor;
 import io.sitemirror.gateway.testing.RawClient;
 import io.sitemirror.gateway.testing.TlsProperties;
 import io.sitemirror.worker.config.HostPort;
@@ -40,7 +41,7 @@ class TlsContextTest {
         Map<String, String> brokerProperties = new HashMap<>(properties);
         brokerProperties.put("ssl.client.auth", clientAuthentication);
         HostPort anyPort = new HostPort("127.0.0.1", 0);
-        try (EventLoops loops = new EventLoops(1, Limits.DEFAULT)) {
+        try (EventLoops loops = new EventLoops(1, Limits.DEFAULT, new Monitor(System::nanoTime))) {
             int brokerPort = loops.listen(
                     anyPort,
                     TlsContext.createForListener(brokerProperties),

@@ -32,6 +32,10 @@ final class Classpaths {
         return joinPaths(Stream.of(checkout.resolve("worker/target/*"), checkout.resolve("worker/target/lib/*")));
     }
 
+    static String getGatewayClasspath() {
+        return CHECKOUT.resolve("gateway/target/*") + File.pathSeparator + getWorkerClasspath(CHECKOUT);
+    }
+
     /** Returns the broker's jars and, for {@link BrokerMain}, the testbed's classes. */
     static String getBrokerClasspath(String version) {
         List<Path> brokerJars = version.equals(TestbedOptions.CURRENT_BROKER_VERSION)

@@ -2,6 +2,9 @@ package io.sitemirror.testbed.launcher;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,6 +12,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -16,6 +20,8 @@ import java.util.stream.Stream;
 
 /** Blocking operations with unchecked exceptions. */
 final class Io {
+    private static final int HTTP_TIMEOUT_MILLIS = 5000;
+
     private static final long MIN_POLL_INTERVAL_MS = 25;
     private static final long MAX_POLL_INTERVAL_MS = 100;
 
@@ -92,6 +98,24 @@ final class Io {
                 throw new IllegalStateException("timeout after " + timeout.toSeconds() + " s: " + failureMessage.get());
             }
             runUnchecked(() -> Thread.sleep(Math.min(MAX_POLL_INTERVAL_MS, MIN_POLL_INTERVAL_MS + elapsedMs / 20)));
+        }
+    }
+
+    /** Returns the body of a page, or nothing unless it answers with status 200. */
+    static Optional<byte[]> fetchPage(URI uri) {
+        try {
+            HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
+            connection.setConnectTimeout(HTTP_TIMEOUT_MILLIS);
+            connection.setReadTimeout(HTTP_TIMEOUT_MILLIS);
+            try {
+                return connection.getResponseCode() == HttpURLConnection.HTTP_OK
+                        ? Optional.of(connection.getInputStream().readAllBytes())
+                        : Optional.empty();
+            } finally {
+                connection.disconnect();
+            }
+        } catch (IOException notServingYet) {
+            return Optional.empty();
         }
     }
 }

@@ -16,7 +16,7 @@ record Node(Role role, String site, int index) {
             case BROKER -> options.getBrokerCount(site);
             case WORKER -> options.workerCount();
             case CHECKPOINT_WORKER -> options.replicator().isMirrorMaker() && options.checkpointTaskCount() > 0 ? 1 : 0;
-            case CONTROLLER, SHAPER -> 0;
+            case CONTROLLER, SHAPER, GATEWAY -> 0;
         };
         return IntStream.range(0, nodeCount)
                 .mapToObj(index -> new Node(role, site, index))
@@ -28,7 +28,15 @@ record Node(Role role, String site, int index) {
         for (Role role : Role.values()) {
             Testbed.SITES.forEach(site -> nodes.addAll(listNodes(options, role, site)));
         }
+        nodes.addAll(listGateways(options));
         return nodes;
+    }
+
+    /** Gateways belong to no site. */
+    static List<Node> listGateways(TestbedOptions options) {
+        return IntStream.range(0, options.gatewayCount())
+                .mapToObj(index -> new Node(Role.GATEWAY, "", index))
+                .toList();
     }
 
     List<String> getRemoteSites() {
@@ -38,6 +46,6 @@ record Node(Role role, String site, int index) {
     @Override
     public String toString() {
         String roleName = role.name().toLowerCase(Locale.ROOT).replace('_', '-');
-        return role == Role.SHAPER ? roleName : site + "-" + roleName + "-" + index;
+        return role == Role.SHAPER ? roleName : (site.isEmpty() ? "" : site + "-") + roleName + "-" + index;
     }
 }

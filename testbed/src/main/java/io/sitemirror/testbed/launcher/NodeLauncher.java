@@ -64,6 +64,7 @@ final class NodeLauncher implements AutoCloseable {
             List<Node> nodes = Node.listAllNodes(options);
             processes.stopProcesses(nodes, ProcessTable.Signal.KILL);
             Io.deleteTree(directory.getSitesFile());
+            Io.deleteTree(directory.getGatewaysFile());
             nodes.parallelStream().forEach(node -> Io.deleteTree(directory.getDataDirectory(node)));
         }
     }
@@ -112,6 +113,7 @@ final class NodeLauncher implements AutoCloseable {
     private NodeProgram getProgram(Node node) {
         return switch (node.role()) {
             case SHAPER -> new ShaperProgram(options, ports, directory);
+            case GATEWAY -> new GatewayProgram(options, ports, directory);
             case BROKER, CONTROLLER -> new BrokerProgram(options, ports, directory);
             case WORKER, CHECKPOINT_WORKER ->
                 options.replicator().isMirrorMaker()

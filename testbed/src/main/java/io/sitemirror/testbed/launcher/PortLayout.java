@@ -1,6 +1,7 @@
 package io.sitemirror.testbed.launcher;
 
 import io.sitemirror.testbed.shaper.ShaperConfig;
+import java.net.URI;
 
 /**
  * Assigns consecutive ports from {@code basePort}. Each node has a main port, a second port, and per remote site the
@@ -15,18 +16,31 @@ record PortLayout(TestbedOptions options, int basePort) {
     }
 
     int getPortCount() {
-        return SHARED_PORT_COUNT + Testbed.SITES.size() * getPortsPerSite();
+        return getGatewayPortIndex(options.gatewayCount());
     }
 
-    /** Returns a broker's client port, a worker's HTTP port or the shaper's control port. */
+    /** Returns a broker's client port, the HTTP port of a worker or a gateway, or the shaper's control port. */
     int getMainPort(Node node) {
         int siteBasePort = basePort + SHARED_PORT_COUNT + Testbed.SITES.indexOf(node.site()) * getPortsPerSite();
         return switch (node.role()) {
             case SHAPER -> basePort + 1;
+            case GATEWAY -> basePort + getGatewayPortIndex(node.index());
             case BROKER, CONTROLLER -> siteBasePort + node.index() * getPortsPerBroker();
             case WORKER -> siteBasePort + options.brokerCount() * getPortsPerBroker() + node.index() * PORTS_PER_WORKER;
             case CHECKPOINT_WORKER -> siteBasePort + getPortsPerSite() - 1;
         };
+    }
+
+    URI getHttpUri(Node node) {
+        return URI.create("http://" + formatAddress(getMainPort(node)));
+    }
+
+    int getConsumerPort(Node gateway) {
+        return getMainPort(gateway) + 1;
+    }
+
+    int getProducerPort(Node gateway) {
+        return getConsumerPort(gateway) + getPortsPerGatewayListener();
     }
 
     /** Returns a broker's controller port or a worker's link port. */
@@ -50,6 +64,16 @@ record PortLayout(TestbedOptions options, int basePort) {
 
     int getSecureListenerPort(Node broker) {
         return getMainPort(broker) + getPortsPerBroker() - 1;
+    }
+
+    private int getGatewayPortIndex(int gatewayIndex) {
+        return SHARED_PORT_COUNT
+                + Testbed.SITES.size() * getPortsPerSite()
+                + gatewayIndex * (1 + 2 * getPortsPerGatewayListener());
+    }
+
+    private int getPortsPerGatewayListener() {
+        return 2 + Testbed.SITES.size() * options.brokerCount();
     }
 
     private int getPortsPerBroker() {

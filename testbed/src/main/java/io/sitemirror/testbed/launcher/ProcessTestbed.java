@@ -1,10 +1,14 @@
 package io.sitemirror.testbed.launcher;
 
+import io.sitemirror.gateway.GatewayMain;
+import io.sitemirror.gateway.api.ListenerRole;
 import io.sitemirror.testbed.launcher.ProcessTable.Signal;
 import io.sitemirror.testbed.shaper.ByteCounts;
 import io.sitemirror.testbed.shaper.LinkShape;
 import io.sitemirror.testbed.shaper.ShaperClient;
 import io.sitemirror.testbed.shaper.TrafficSeries;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,6 +26,7 @@ final class ProcessTestbed implements Testbed {
     private static final String SITE_OUTAGE = "site-outage";
 
     private final TestbedOptions options;
+    private final PortLayout ports;
     private final TestbedDirectory directory;
     private final NodeLauncher launcher;
     private final Runnable onClosed;
@@ -32,6 +37,7 @@ final class ProcessTestbed implements Testbed {
 
     ProcessTestbed(PortLayout ports, TestbedDirectory directory, NodeLauncher launcher, Runnable onClosed) {
         this.options = ports.options();
+        this.ports = ports;
         this.directory = directory;
         this.launcher = launcher;
         this.onClosed = onClosed;
@@ -65,7 +71,7 @@ final class ProcessTestbed implements Testbed {
 
     @Override
     public URI getWorkerHttpUri(String site, int index) {
-        return workers.getHttpUri(getNode(Role.WORKER, site, index));
+        return ports.getHttpUri(getNode(Role.WORKER, site, index));
     }
 
     @Override
@@ -231,6 +237,48 @@ final class ProcessTestbed implements Testbed {
     }
 
     @Override
+    public String getGatewayServers(ListenerRole role) {
+        return Node.listGateways(options).stream()
+                .map(role == ListenerRole.CONSUMERS ? ports::getConsumerPort : ports::getProducerPort)
+                .map(PortLayout::formatAddress)
+                .collect(Collectors.joining(","));
+    }
+
+    @Override
+    public URI getGatewayHttpUri(int index) {
+        return ports.getHttpUri(getGateway(index));
+    }
+
+    @Override
+    public void killGateway(int index) {
+        processes.stopProcesses(List.of(getGateway(index)), Signal.KILL);
+    }
+
+    @Override
+    public void startGateway(int index) {
+        launcher.startNode(getGateway(index));
+        launcher.waitUntilListening(List.of(getGateway(index)));
+    }
+
+    @Override
+    public void switchRoute(String site, boolean force) {
+        StringWriter output = new StringWriter();
+        int exitCode = GatewayMain.createCommandLine()
+                .setOut(new PrintWriter(output))
+                .setErr(new PrintWriter(output))
+                .execute(
+                        "switch",
+                        "--config=" + getConfigFile(),
+                        "--route=" + ROUTE,
+                        "--to=" + site,
+                        "--force=" + force);
+        if (exitCode != 0) {
+            throw new IllegalStateException(
+                    "switch to " + site + " failed: " + output.toString().strip());
+        }
+    }
+
+    @Override
     public void createClassArchives() {
         new ClassArchives(options, directory).createArchives();
     }
@@ -289,6 +337,14 @@ final class ProcessTestbed implements Testbed {
         List<Node> nodes = Node.listNodes(options, role, site);
         TestbedOptions.requireRange("index", index, 0, nodes.size() - 1);
         return nodes.get(index);
+    }
+
+    private Node getGateway(int index) {
+        if (options.gatewayCount() == 0) {
+            throw new IllegalArgumentException("the testbed has no gateway; start it with --gateways");
+        }
+        TestbedOptions.requireRange("index", index, 0, options.gatewayCount() - 1);
+        return Node.listGateways(options).get(index);
     }
 
     private List<Node> listSiteNodes(String site) {

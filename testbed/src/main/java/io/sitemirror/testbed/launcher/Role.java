@@ -9,5 +9,6 @@ public enum Role {
     WORKER,
     /** The Kafka Connect process that runs MirrorMaker 2's checkpoint connectors; one per site. */
     CHECKPOINT_WORKER,
-    SHAPER
+    SHAPER,
+    GATEWAY
 }

@@ -1,5 +1,6 @@
 package io.sitemirror.testbed.launcher;
 
+import io.sitemirror.gateway.api.ListenerRole;
 import io.sitemirror.testbed.shaper.ByteCounts;
 import io.sitemirror.testbed.shaper.LinkShape;
 import io.sitemirror.testbed.shaper.TrafficSeries;
@@ -21,6 +22,8 @@ public interface Testbed extends AutoCloseable {
     String EAST = "east";
     String HARBOR = "harbor";
     List<String> SITES = List.of(NORTH, EAST, HARBOR);
+    /** The route of the testbed's gateways. */
+    String ROUTE = "default";
 
     /** Starts a testbed and returns when it is ready. Its processes end with {@link #close} or with this JVM. */
     static Testbed start(TestbedOptions options) {
@@ -136,6 +139,21 @@ public interface Testbed extends AutoCloseable {
 
     /** Reverts {@link #stopSite} and waits until the site is ready. A {@link #cutSite} stays in effect. */
     void startSite(String site);
+
+    /** Returns the {@code bootstrap.servers} of the gateways' listeners for {@code role}. */
+    String getGatewayServers(ListenerRole role);
+
+    /** Returns {@code http://HOST:PORT} of a gateway. */
+    URI getGatewayHttpUri(int index);
+
+    /** Sends SIGKILL and waits for the exit. */
+    void killGateway(int index);
+
+    /** Starts a gateway unless it is running, and waits until it answers HTTP requests. */
+    void startGateway(int index);
+
+    /** Runs the command {@code switch} for {@link #ROUTE} in this JVM, and throws {@link IllegalStateException} if it fails. */
+    void switchRoute(String site, boolean force);
 
     /** Archives the classes that this testbed's processes have loaded, also after {@link #close}. Later processes of the small profile then start faster, in any testbed of the checkout. */
     void createClassArchives();

@@ -19,7 +19,8 @@ record TestbedDirectory(Path root) {
 
     /** Deletes the files of an earlier testbed and stores the options of a new one. */
     void initialize(PortLayout ports) {
-        for (Path path : List.of(root.resolve("nodes"), getCertificateDirectory(), getSitesFile(), getConfigFile())) {
+        for (Path path : List.of(
+                root.resolve("nodes"), getCertificateDirectory(), getSitesFile(), getGatewaysFile(), getConfigFile())) {
             if (Files.exists(path) && !holdsTestbed()) {
                 throw new IllegalArgumentException(path + " exists and is not part of a testbed; choose another --dir");
             }
@@ -47,6 +48,10 @@ record TestbedDirectory(Path root) {
 
     Path getSitesFile() {
         return root.resolve("sites");
+    }
+
+    Path getGatewaysFile() {
+        return root.resolve("gateways");
     }
 
     Path getConfigFile() {

@@ -1,6 +1,7 @@
 package io.sitemirror.testbed.launcher;
 
 import java.nio.file.Files;
+import java.util.List;
 import java.util.stream.Collectors;
 
 /** Creates a testbed in a directory. A failed start leaves only logs and configuration files. */
@@ -30,7 +31,17 @@ final class TestbedLauncher {
         Testbed testbed = new ProcessTestbed(ports, directory, launcher, watchdog::release);
         try {
             new WorkerProgram(ports.options(), ports, directory).writeSharedFiles();
-            launcher.startNodes(Node.listAllNodes(ports.options()));
+            List<Node> gateways = Node.listGateways(ports.options());
+            launcher.startNodes(Node.listAllNodes(ports.options()).stream()
+                    .filter(node -> !gateways.contains(node))
+                    .toList());
+            if (!gateways.isEmpty()) {
+                testbed.switchRoute(Testbed.NORTH, true);
+                launcher.startNodes(gateways);
+                String addresses = "consumers=" + PortLayout.formatAddress(ports.getConsumerPort(gateways.get(0)))
+                        + ",producers=" + PortLayout.formatAddress(ports.getProducerPort(gateways.get(0))) + "\n";
+                Io.runUnchecked(() -> Files.writeString(directory.getGatewaysFile(), addresses));
+            }
             String sites = Testbed.SITES.stream()
                     .map(site ->
                             site + "=" + PortLayout.formatAddress(ports.getMainPort(new Node(Role.BROKER, site, 0))))

@@ -27,7 +27,8 @@ public record TestbedOptions(
         Map<Role, List<String>> jvmOptions,
         boolean workerIsolation,
         Map<String, String> mirrorMakerProperties,
-        int checkpointTaskCount) {
+        int checkpointTaskCount,
+        int gatewayCount) {
     public static final String CURRENT_BROKER_VERSION = "4.4.0";
     public static final String OLDEST_BROKER_VERSION = "3.9.1";
     /** Kafka's default maps two sparse 10 MiB files per partition, which stalls a broker with thousands of partitions. */
@@ -39,6 +40,11 @@ public record TestbedOptions(
         requireRange("brokers", brokerCount, 1, MAX_NODE_COUNT);
         requireRange("workers", workerCount, 1, MAX_NODE_COUNT);
         requireRange("mm2-checkpoint-tasks", checkpointTaskCount, 0, 4096);
+        requireRange("gateways", gatewayCount, 0, MAX_NODE_COUNT);
+        if (gatewayCount > 0 && (replicator != Replicator.SITEMIRROR || workerBuild != null)) {
+            throw new IllegalArgumentException(
+                    "gateways need the replicator sitemirror, and the workers of this checkout");
+        }
         if (basePort != 0) {
             requireRange("base-port", basePort, 1024, 65_000);
         }
@@ -91,6 +97,7 @@ public record TestbedOptions(
         private int workerCount = 2;
         private long budgetBitsPerSecond = 400_000_000;
         private int basePort;
+        private int gatewayCount;
         private boolean workerIsolation;
         private Replicator replicator = Replicator.SITEMIRROR;
         private JvmProfile jvmProfile = JvmProfile.SMALL;
@@ -117,6 +124,12 @@ public record TestbedOptions(
         /** Workers per site. */
         public Builder workerCount(int count) {
             workerCount = count;
+            return this;
+        }
+
+        /** Gateways of the route {@link Testbed#ROUTE}, which starts at North. */
+        public Builder gatewayCount(int count) {
+            gatewayCount = count;
             return this;
         }
 
@@ -213,7 +226,8 @@ public record TestbedOptions(
                     Map.copyOf(jvmOptions),
                     workerIsolation,
                     Map.copyOf(mirrorMakerProperties),
-                    checkpointTaskCount);
+                    checkpointTaskCount,
+                    gatewayCount);
         }
     }
 }

@@ -7,10 +7,6 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import io.sitemirror.worker.config.BitRate;
-import java.io.IOException;
-import java.net.HttpURLConnection;
-import java.net.Proxy;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -22,7 +18,6 @@ import java.util.Optional;
 
 /** A SiteMirror worker. */
 record WorkerProgram(TestbedOptions options, PortLayout ports, TestbedDirectory directory) implements NodeProgram {
-    private static final int HTTP_TIMEOUT_MILLIS = 5000;
     private static final int MAX_GC_THREAD_COUNT = 6;
 
     @Override
@@ -63,25 +58,7 @@ record WorkerProgram(TestbedOptions options, PortLayout ports, TestbedDirectory 
     }
 
     Optional<byte[]> fetchPage(Node node, String path) {
-        try {
-            HttpURLConnection connection =
-                    (HttpURLConnection) getHttpUri(node).resolve(path).toURL().openConnection(Proxy.NO_PROXY);
-            connection.setConnectTimeout(HTTP_TIMEOUT_MILLIS);
-            connection.setReadTimeout(HTTP_TIMEOUT_MILLIS);
-            try {
-                return connection.getResponseCode() == HttpURLConnection.HTTP_OK
-                        ? Optional.of(connection.getInputStream().readAllBytes())
-                        : Optional.empty();
-            } finally {
-                connection.disconnect();
-            }
-        } catch (IOException notServingYet) {
-            return Optional.empty();
-        }
-    }
-
-    URI getHttpUri(Node node) {
-        return URI.create("http://" + PortLayout.formatAddress(ports.getMainPort(node)));
+        return Io.fetchPage(ports.getHttpUri(node).resolve(path));
     }
 
     /** Writes the configuration file and the certificates that all workers share. */
@@ -121,6 +98,10 @@ record WorkerProgram(TestbedOptions options, PortLayout ports, TestbedDirectory 
                     .putArray("peers")
                     .add(Testbed.NORTH)
                     .add(Testbed.EAST);
+        }
+        if (options.gatewayCount() > 0) {
+            Testbed.SITES.forEach(
+                    config.putObject("routes").putObject(Testbed.ROUTE).putArray("sites")::add);
         }
         config.putObject("tls")
                 .put("ca", "tls/ca.pem")

@@ -368,7 +368,7 @@ final class GatewayFixture implements AutoCloseable {
 
     private static ListenerOptions createListener(ListenerRole role, int firstPort) {
         HostPort address = new HostPort("127.0.0.1", firstPort);
-        return new ListenerOptions(role, address, new VirtualNodes(address, NODES_PER_SITE), Map.of());
+        return new ListenerOptions(role, address, new VirtualNodes(address, NODES_PER_SITE), null);
     }
 
     private static boolean isPortFree(int candidate) {

@@ -94,6 +94,16 @@ public final class NettyTransport implements Transport, AutoCloseable {
         return create(site, new ObservableValue<>(config), new ProblemRegistry());
     }
 
+    /** Like the other {@code startClient}, for a process that runs long enough to need renewed certificates. */
+    public static NettyTransport startClient(
+            String site, ObservableValue<MirrorConfig> config, ProblemRegistry problems) throws IOException {
+        NettyTransport transport = create(site, config, problems);
+        transport.configSubscription =
+                config.subscribe(transport.scheduler, unused -> transport.registry.applyConfig());
+        transport.scheduleReload();
+        return transport;
+    }
+
     private static NettyTransport create(String site, ObservableValue<MirrorConfig> config, ProblemRegistry problems)
             throws IOException {
         return new NettyTransport(
