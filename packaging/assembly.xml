@@ -19,7 +19,7 @@
       <includes>
         <include>LICENSE</include>
         <include>README.md</include>
-        <include>bin/worker.jvm-options</include>
+        <include>bin/*.jvm-options</include>
         <include>docs/**</include>
         <include>monitoring/**</include>
         <include>CHANGELOG.md</include>

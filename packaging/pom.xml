@@ -14,7 +14,7 @@
   <dependencies>
     <dependency>
       <groupId>io.sitemirror</groupId>
-      <artifactId>sitemirror-worker</artifactId>
+      <artifactId>sitemirror-gateway</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -189,6 +189,16 @@ public final class TestbedCommand {
         attachRunningTestbed().resumeBroker(node.site.name, node.index);
     }
 
+    @Command(name = "kill-gateway", description = "Send SIGKILL to a gateway.")
+    void killGateway(@Parameters(paramLabel = "INDEX", description = "Starts at 0.") int index) {
+        attachRunningTestbed().killGateway(index);
+    }
+
+    @Command(name = "start-gateway", description = "Start a gateway.")
+    void startGateway(@Parameters(paramLabel = "INDEX", description = "Starts at 0.") int index) {
+        attachRunningTestbed().startGateway(index);
+    }
+
     @Command(name = "stop-site", description = "Cut a site's links and kill all its processes.")
     void stopSite(@Mixin SiteArgument site) {
         attachRunningTestbed().stopSite(site.name);
@@ -227,9 +237,11 @@ public final class TestbedCommand {
                             usage.pid(),
                             usage.cpuNanos() / 1e9,
                             usage.rssBytes() / 1_000_000,
-                            usage.role() == Role.WORKER
-                                    ? "  " + testbed.getWorkerHttpUri(usage.site(), usage.index())
-                                    : "");
+                            switch (usage.role()) {
+                                case WORKER -> "  " + testbed.getWorkerHttpUri(usage.site(), usage.index());
+                                case GATEWAY -> "  " + testbed.getGatewayHttpUri(usage.index());
+                                default -> "";
+                            });
         }
     }
 

@@ -33,6 +33,12 @@ final class UpCommand implements Runnable {
     private Optional<Integer> workerCount;
 
     @Option(
+            names = "--gateways",
+            paramLabel = "N",
+            description = "Gateways of the route 'default', which starts at north (default: 0).")
+    private int gatewayCount;
+
+    @Option(
             names = "--budget",
             paramLabel = "RATE",
             description = "SiteMirror's budget on Harbor's link, or 'none' (default: 400Mbit).")
@@ -100,6 +106,7 @@ final class UpCommand implements Runnable {
     public void run() {
         TestbedOptions.Builder builder = TestbedOptions.builder(parent.getDirectory())
                 .jvmProfile(profile)
+                .gatewayCount(gatewayCount)
                 .workerIsolation(workerIsolation);
         brokerCount.ifPresent(builder::brokerCount);
         workerCount.ifPresent(builder::workerCount);
