@@ -122,6 +122,8 @@ public final class ConfigConverter {
                 "Kafka Connect's config, offset and status topics are mirrored only if 'topics.include' has their exact names.");
         if (getCommonValue(FlowConverter::startsAtLatest, "'auto.offset.reset'")) {
             section.put("rules", List.of(new TreeMap<>(Map.of("pattern", ".*", "start", "latest"))));
+            properties.addNote(
+                    "'auto.offset.reset' was 'latest', so a new copy omits the records that its origin already has. Remove the rule with 'start: latest' to copy them.");
         }
         return section;
     }

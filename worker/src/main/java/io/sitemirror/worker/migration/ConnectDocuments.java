@@ -32,7 +32,7 @@ final class ConnectDocuments {
 
     private final Set<String> aliases = new LinkedHashSet<>();
     private final Map<String, Integer> sourceConnectorCounts = new HashMap<>();
-    private final Set<String> checkpointFlows = new HashSet<>();
+    private final Map<String, Map<String, String>> groupKeysByFlow = new HashMap<>();
     private final MirrorMakerProperties result;
 
     ConnectDocuments(MirrorMakerProperties result) {
@@ -60,7 +60,7 @@ final class ConnectDocuments {
                     "expected a MirrorSourceConnector, or a KafkaMirrorMaker2 resource with a 'sourceConnector'; name the files of all connectors in one command");
         }
         sourceConnectorCounts.keySet().stream()
-                .filter(flow -> !checkpointFlows.contains(flow))
+                .filter(flow -> !groupKeysByFlow.containsKey(flow))
                 .forEach(flow -> result.addValue(flow + ".emit.checkpoints.enabled", "false"));
         result.addValue("clusters", String.join(",", aliases));
     }
@@ -116,6 +116,9 @@ final class ConnectDocuments {
     private void addConnector(String connectorClass, Map<String, String> config, JsonNode definition) {
         boolean checkpoints = connectorClass.contains("MirrorCheckpoint");
         if (!checkpoints && !connectorClass.contains("MirrorSource")) {
+            if (!connectorClass.contains("MirrorHeartbeat")) {
+                result.addNote("A connector of the class " + connectorClass + " is not converted.");
+            }
             return;
         }
         String source = config.getOrDefault("source.cluster.alias", "source").strip();
@@ -128,7 +131,7 @@ final class ConnectDocuments {
         config.keySet().removeAll(Set.of("name", "connector.class", "source.cluster.alias", "target.cluster.alias"));
         config.putIfAbsent(checkpoints ? "emit.checkpoints.enabled" : "enabled", "true");
         if (checkpoints) {
-            checkpointFlows.add(flow);
+            addGroupKeys(flow, config);
         }
         if (isSuspended(definition)) {
             result.addNote(name + ": its " + connectorClass + " is paused or stopped, but is converted as if it ran.");
@@ -145,6 +148,17 @@ final class ConnectDocuments {
                         + "' of the MirrorCheckpointConnector selects.");
             }
         });
+    }
+
+    /** Two connectors mirror the union of their groups, which their merged keys would not select. */
+    private void addGroupKeys(String flow, Map<String, String> config) {
+        Map<String, String> groupKeys = new HashMap<>(config);
+        groupKeys.keySet().removeIf(key -> !key.startsWith("groups"));
+        Map<String, String> earlierKeys = groupKeysByFlow.put(flow, groupKeys);
+        if (earlierKeys != null && !earlierKeys.equals(groupKeys)) {
+            throw result.createError("the MirrorCheckpointConnectors of " + flow
+                    + " select different groups; name only one, whose 'groups' and 'groups.exclude' select them all");
+        }
     }
 
     private static boolean isSuspended(JsonNode definition) {

@@ -104,9 +104,9 @@ record FlowConverter(MirrorMakerProperties properties, String source, String tar
     /** Returns whether a partition without progress starts at its end. */
     boolean startsAtLatest() {
         String key = "consumer.auto.offset.reset";
-        List<String> values =
-                List.of(getValue(key, ""), getValue("source." + key, ""), properties.getValue(source + ".", key, ""));
-        return values.stream().anyMatch("latest"::equalsIgnoreCase);
+        // The innermost default is the one that MirrorMaker 2 overrides first.
+        return getValue("source." + key, properties.getValue(source + ".", key, getValue(key, "")))
+                .equalsIgnoreCase("latest");
     }
 
     private Filter convertFilter(String key, String classKey, String defaultClass, String defaultExclude) {

@@ -56,6 +56,33 @@ class ConnectorConversionTest {
     }
 
     @Test
+    void refusesCheckpointConnectorsThatSelectDifferentGroups() {
+        assertThatThrownBy(() -> convertDocuments(
+                        createConnector("Source", "topics: orders"),
+                        createConnector("Checkpoint", "groups.exclude: billing"),
+                        createConnector("Checkpoint", "groups: billing")))
+                .hasMessageContaining("select different groups");
+    }
+
+    @Test
+    void notesAConnectorOfAnotherClass() throws IOException {
+        convertDocuments(createConnector("Source", "topics: orders"), createConnector("Custom", "topics: scans"));
+
+        assertNote("MirrorCustomConnector is not converted");
+    }
+
+    @Test
+    void startsAtTheEndOnlyIfTheMostSpecificKeySaysSo() throws IOException {
+        String keys = "consumer.auto.offset.reset: %s, source.consumer.auto.offset.reset: %s";
+        convertDocuments(createConnector("Source", keys.formatted("latest", "earliest")));
+        assertThat(config.topics().rules()).isEmpty();
+
+        convertDocuments(createConnector("Source", keys.formatted("earliest", "latest")));
+        assertThat(config.topics().rules()).hasSize(1);
+        assertNote("a new copy omits the records");
+    }
+
+    @Test
     void trimsAnAliasAsKafkaDoes() throws IOException {
         convertDocuments(createConnector("Source", "topics: orders").replace("alias: north", "alias: ' north '"));
 
