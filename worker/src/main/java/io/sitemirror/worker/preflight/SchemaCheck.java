@@ -1,11 +1,13 @@
 package io.sitemirror.worker.preflight;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import io.sitemirror.worker.kafka.fetch.RangeReader;
 import io.sitemirror.worker.status.Json;
+import io.sitemirror.worker.topic.OriginTopic;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Collection;
@@ -20,9 +22,10 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.config.TopicConfig;
 import org.jspecify.annotations.Nullable;
 
-/** Compares the schema IDs in a site's {@code _schemas} topic and in its copies. Records name their schema only by that ID. */
+/** Compares the schema IDs in the topic of a site's registry and in its copies. Records name their schema only by that ID. */
 final class SchemaCheck {
     private static final String CHECK = "schema IDs";
     private static final Pattern REGISTRY_TOPIC = Pattern.compile("_schemas.*");
@@ -37,9 +40,10 @@ final class SchemaCheck {
     static void run(SiteTopics topics, RangeReader reader, Findings findings) {
         Map<String, List<TopicDescription>> topicsByOriginName = topics.topics().stream()
                 .collect(Collectors.groupingBy(topics::getOriginName, TreeMap::new, Collectors.toList()));
+        Set<String> detectedNames = detectRegistries(topics, reader);
         topicsByOriginName
                 .keySet()
-                .removeIf(name -> !REGISTRY_TOPIC.matcher(name).matches());
+                .removeIf(name -> !REGISTRY_TOPIC.matcher(name).matches() && !detectedNames.contains(name));
         topicsByOriginName.forEach((name, registries) -> {
             List<TopicDescription> readable =
                     registries.stream().filter(SiteTopics::isReadable).toList();
@@ -68,6 +72,27 @@ final class SchemaCheck {
                 findings.addSuccess(CHECK, "The only registry known here is that of " + names + ".");
             }
         });
+    }
+
+    /** Returns the origin names of the topics whose first record has the key of a registry. */
+    private static Set<String> detectRegistries(SiteTopics topics, RangeReader reader) {
+        Map<String, TopicDescription> candidates = topics.topics().stream()
+                .filter(topic -> topic.partitions().size() == 1
+                        && SiteTopics.isReadable(topic)
+                        && topics.findConfig(topic, TopicConfig.CLEANUP_POLICY_CONFIG)
+                                .filter(OriginTopic::isCompactionPolicy)
+                                .isPresent())
+                .collect(Collectors.toMap(TopicDescription::name, topic -> topic));
+        Set<String> names = new HashSet<>();
+        reader.readRanges(
+                reader.getLogRanges(SiteTopics.listPartitions(List.copyOf(candidates.values()))),
+                (partition, record) -> {
+                    if (parseJson(record.key()).has("keytype")) {
+                        names.add(topics.getOriginName(requireNonNull(candidates.get(partition.topic()))));
+                    }
+                    return false;
+                });
+        return names;
     }
 
     private static boolean isCopiedFromAllSites(SiteTopics topics, String name) {

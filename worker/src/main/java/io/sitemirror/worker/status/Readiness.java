@@ -13,6 +13,8 @@ public final class Readiness {
     public static final String WITHHELD_GROUP_PROBLEM = "position_withheld";
     public static final String AMBIGUOUS_REWIND_PROBLEM = "position_rewind_ambiguous";
 
+    private static final String CONFIG_MISMATCH_PROBLEM = "config_mismatch";
+
     /** What a caller may choose not to wait for. */
     public enum Condition {
         STALLED,
@@ -21,7 +23,8 @@ public final class Readiness {
         CONFLICT,
         WOULD_SKIP,
         PARTLY_MIRRORED,
-        LONGER_COPY
+        LONGER_COPY,
+        CONFIG_MISMATCH
     }
 
     /** The time without progress after which a site counts as dark, and a partition as stalled. */
@@ -62,6 +65,7 @@ public final class Readiness {
                 "longer_copy_at_peer",
                 Condition.LONGER_COPY,
                 "Peers hold records that this site lacks in %d cases");
+        checkWorkerFiles(status);
         checkIncidents(status);
         checkAmbiguousRewinds(status);
         List<String> excludedSites = new ArrayList<>(ignoredSites);
@@ -173,6 +177,19 @@ public final class Readiness {
         if (count > 0) {
             addCondition(
                     condition, reason.replace("%d", Integer.toString(count)) + ", which `sitemirror status` names.");
+        }
+    }
+
+    /** Each worker mirrors only what its own file selects. A difference between two sites has the other site as its subject. */
+    private void checkWorkerFiles(SiteStatus status) {
+        long siteMismatchCount = status.problems().stream()
+                .filter(problem -> problem.kind().equals(CONFIG_MISMATCH_PROBLEM)
+                        && status.peers().stream().anyMatch(peer -> peer.site().equals(problem.subject())))
+                .count();
+        if (status.problemCounts().getOrDefault(CONFIG_MISMATCH_PROBLEM, 0) > siteMismatchCount) {
+            addCondition(
+                    Condition.CONFIG_MISMATCH,
+                    "The configuration files of this site's workers differ, as `sitemirror status` shows.");
         }
     }
 

@@ -63,7 +63,7 @@ class ClusterCheckIT {
         createCompactedTopic("pipelines", "connector-sink", "{\"properties\":{}}");
         createCompactedTopic("connect-offsets");
         createCompactedTopic(
-                "_schemas",
+                "registry",
                 getKey("a"),
                 getSchema(1, "charge"),
                 getKey("b"),
@@ -75,7 +75,7 @@ class ClusterCheckIT {
                 "not json",
                 "null");
         createCompactedTopic(
-                "north._schemas",
+                "north.registry",
                 getKey("d"),
                 getSchema(1, "refund"),
                 getKey("e"),
@@ -99,7 +99,7 @@ class ClusterCheckIT {
                         new ResourcePattern(ResourceType.TOPIC, prefix, PatternType.PREFIXED),
                         new AccessControlEntry("User:ANONYMOUS", "*", AclOperation.ALL, AclPermissionType.ALLOW)))
                 .toArray(AclBinding[]::new));
-        sendRecords("north._schemas", getKey("d"), null);
+        sendRecords("north.registry", getKey("d"), null);
         assertThat(listFailures(
                         "replication: {sync-acls: true}\ntopics: {exclude: [hidden, pipelines, connect-offsets]}"))
                 .isEmpty();

@@ -160,6 +160,7 @@ class ReadinessTest {
         "position_below_log_start, WOULD_SKIP",
         "position_limit_exceeded, PARTLY_MIRRORED",
         "position_conflict, CONFLICT",
+        "config_mismatch, CONFIG_MISMATCH",
         "longer_copy_at_peer, LONGER_COPY"
     })
     void groupThatMaySkipRecordsNeedsAcceptance(String problemKind, Readiness.Condition condition) {
