@@ -16,15 +16,15 @@
 A failback exited with 0 while 6 of 30 records existed only in the source's copy. The source now compares each group's committed offsets with the last foreign offset of the open incident.
 Only groups that have had clients there count. `ForeignRecordInspector` uses only the summaries of the shard's engine.
 
-A sink finds such a record with its next append, but in an idle copy only after up to 10 s. A query for at most 32 stopped groups per worker therefore also reads the last 8 offsets of their copies. Doing so for all groups
-would cost a fetch per partition for each poll of a mass move, on the thread that translates positions.
+A sink finds such a record with its next append, but in an idle copy only after up to 10 s. A query for stopped groups therefore also examines the ends of their copies. That was first limited to 32 groups per worker,
+because a fetch per partition and poll would load the thread that translates positions, and a larger move could exit with 0. It now looks up the log ends, in one request per broker, and reads only where the stored offset map has not reached them.
+A large query gives the maps 600 ms for that. A batch with an origin header, of a producer that the map does not know, keeps the group pending until the sink has judged it.
 
 **A crash before the incident is stored.** The sink finds a foreign record only after its own next append, and a successor reads only from the end of the offset syncs. The syncs therefore do not pass the first such record until its incident is stored.
 Waiting for each later one would stop a copy that an application writes continuously: the check of the log end after that wait would always find another. A successor instead extends an open incident to its predecessor's last record.
 
 **What remains.**
 
-- A larger move within those 10 s. A record that carries a forwarded origin header is also found only by the sink.
 - Acknowledged keys are never deleted: two per kind and partition.
 
 **Tests.** `IncidentLogIT`, `ForeignRecordTest`, `ForeignRecordInspectorTest`. Each failed with its mechanism disabled. On a testbed, a `foreign_records` incident outlasted the kill of both workers of its site, and ended with `acknowledge`.

@@ -1,5 +1,7 @@
 package io.sitemirror.worker.offsetsync;
 
+import org.apache.kafka.common.TopicIdPartition;
+import io.sitemirror.worker.offsetsync.map.OffsetMap;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.history.HistoryEntry;
 import io.sitemirror.worker.history.HistoryPosition;
@@ -224,6 +226,11 @@ public interface OffsetTranslator {
 
     /** Like {@link #findLogStart}, for the log end at {@code nanoTime} or later. */
     long findLogEnd(TopicPartition partition, long nanoTime);
+
+    /** Returns the stored offset map of {@code copy}, which is empty until it is loaded. */
+    default OffsetMap getStoredMap(TopicIdPartition copy) {
+        return OffsetMap.EMPTY;
+    }
 
     void setChangeListener(ChangeListener listener);
 

@@ -1,5 +1,7 @@
 package io.sitemirror.worker.position;
 
+import java.util.function.Function;
+import io.sitemirror.worker.offsetsync.map.OffsetMap;
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.worker.kafka.fetch.GuardedLogReader;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
@@ -24,7 +26,10 @@ import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicIdPartition;
 
-/** Reads the last entries of copies, for records without an origin header that no append has followed yet. */
+/**
+ * Finds foreign records at the ends of copies, which a sink notices in an idle copy only every 10 s. A stored offset map
+ * passes none before its incident is stored, so only the entries beyond the maps are read.
+ */
 final class CopyTailProbe {
     /** Below the timeout of a forwarded query. */
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
@@ -32,45 +37,61 @@ final class CopyTailProbe {
     /** Covers the markers of the application's transaction and of takeovers. */
     private static final int TAIL_OFFSET_COUNT = 8;
 
+    /** A probe of more partitions first waits for their maps, which spares the read of each copy that is being written. */
+    private static final int MAX_IMMEDIATE_PARTITION_COUNT = 100;
+
+    private static final Duration MAP_DELAY = Duration.ofMillis(600);
+
     private final CompletableFuture<Set<TopicIdPartition>> result = new CompletableFuture<>();
     private final List<Cancellable> operations = new ArrayList<>();
     private final Set<TopicIdPartition> unprobed;
+    private final Set<TopicIdPartition> undecided = new HashSet<>();
+    private final Scheduler scheduler;
     private final LogReader logs;
+    private final Function<TopicIdPartition, OffsetMap> storedMaps;
+    private final Duration readDelay;
     private final ObjLongConsumer<TopicIdPartition> onForeignRecord;
 
     private CopyTailProbe(
             Scheduler scheduler,
             LogReader logs,
+            Function<TopicIdPartition, OffsetMap> storedMaps,
             Set<TopicIdPartition> partitions,
             ObjLongConsumer<TopicIdPartition> onForeignRecord) {
         this.logs = new GuardedLogReader(logs, new FaultBoundary(scheduler, fault -> completeResult()));
+        this.scheduler = scheduler;
+        this.storedMaps = storedMaps;
+        readDelay = partitions.size() > MAX_IMMEDIATE_PARTITION_COUNT ? MAP_DELAY : Duration.ZERO;
         this.onForeignRecord = onForeignRecord;
         unprobed = new HashSet<>(partitions);
     }
 
-    /** Passes each partition's last foreign offset from its start offset on, and returns the partitions that did not answer in time. */
+    /** Passes each partition's last foreign offset from its start offset on, and returns the partitions that are still in doubt. */
     static CompletableFuture<Set<TopicIdPartition>> findForeignRecords(
             Scheduler scheduler,
             LogReader logs,
+            Function<TopicIdPartition, OffsetMap> storedMaps,
             Map<TopicIdPartition, Long> startOffsets,
             ObjLongConsumer<TopicIdPartition> onForeignRecord) {
         if (startOffsets.isEmpty()) {
             return CompletableFuture.completedFuture(Set.of());
         }
-        CopyTailProbe probe = new CopyTailProbe(scheduler, logs, startOffsets.keySet(), onForeignRecord);
+        CopyTailProbe probe = new CopyTailProbe(scheduler, logs, storedMaps, startOffsets.keySet(), onForeignRecord);
         probe.operations.add(scheduler.schedule(TIMEOUT, probe::completeResult));
         startOffsets.forEach((partition, startOffset) -> probe.operations.add(logs.listOffsetByTopicId(
                 partition,
                 LogReader.LATEST_TIMESTAMP,
                 IsolationLevel.READ_UNCOMMITTED,
-                endOffset -> probe.readTail(partition, startOffset, endOffset),
+                endOffset -> probe.checkTail(partition, startOffset, endOffset, probe.readDelay),
                 retriedError -> {})));
         return probe.result;
     }
 
-    private void readTail(TopicIdPartition partition, long startOffset, long endOffset) {
-        if (startOffset >= endOffset) {
+    private void checkTail(TopicIdPartition partition, long startOffset, long endOffset, Duration delay) {
+        if (Math.max(startOffset, storedMaps.apply(partition).progress().copyEndOffset()) >= endOffset) {
             finishPartition(partition);
+        } else if (!delay.isZero()) {
+            operations.add(scheduler.schedule(delay, () -> checkTail(partition, startOffset, endOffset, Duration.ZERO)));
         } else {
             operations.add(
                     new TailReader(partition, Math.max(startOffset, endOffset - TAIL_OFFSET_COUNT), endOffset).cursor);
@@ -86,7 +107,8 @@ final class CopyTailProbe {
 
     private void completeResult() {
         operations.forEach(Cancellable::cancel);
-        result.complete(Set.copyOf(unprobed));
+        undecided.addAll(unprobed);
+        result.complete(Set.copyOf(undecided));
     }
 
     private final class TailReader implements LogListener {
@@ -105,8 +127,17 @@ final class CopyTailProbe {
         @Override
         public void onChunk(LogChunk chunk) {
             for (LogBatch batch : chunk.batches()) {
-                if (!batch.isMarker() && lacksOriginHeader(batch)) {
+                if (batch.isMarker()) {
+                    continue;
+                }
+                OffsetMap map = storedMaps.apply(partition);
+                if (lacksOriginHeader(batch)) {
                     foreignOffset = batch.lastOffset();
+                } else if (!map.segments().isEmpty()
+                        && batch.lastOffset() >= map.progress().copyEndOffset()
+                        && !map.hasSinkProducer(batch.producerId())) {
+                    // Only the sink can tell a forwarded header from the first batch of its new producer ID.
+                    undecided.add(partition);
                 }
             }
             if (chunk.nextPosition().offset() >= endOffset) {

@@ -1,5 +1,6 @@
 package io.sitemirror.worker.position;
 
+import io.sitemirror.worker.offsetsync.map.OffsetMap;
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.proto.GroupSummary;
@@ -26,19 +27,18 @@ import org.apache.kafka.common.TopicIdPartition;
 
 /** Adds to a source's summaries the copies in which a move would leave another application's records unread. */
 final class ForeignRecordInspector {
-    /** Up to this many groups per worker, a query also reads the ends of their copies. A sink looks at an idle one only every 10 s. */
-    private static final int MAX_PROBED_GROUP_COUNT = 32;
-
     private final Scheduler scheduler;
     private final LogReader logs;
+    private final Function<TopicIdPartition, OffsetMap> storedMaps;
     private final ProblemRegistry problems;
     private final TopicCatalog catalog;
     private final String target;
 
     ForeignRecordInspector(
-            Scheduler scheduler, LogReader logs, ProblemRegistry problems, TopicCatalog catalog, String target) {
+            Scheduler scheduler, LogReader logs, Function<TopicIdPartition, OffsetMap> storedMaps, ProblemRegistry problems, TopicCatalog catalog, String target) {
         this.scheduler = scheduler;
         this.logs = logs;
+        this.storedMaps = storedMaps;
         this.problems = problems;
         this.catalog = catalog;
         this.target = target;
@@ -48,8 +48,6 @@ final class ForeignRecordInspector {
     CompletableFuture<PositionsResponse> inspectGroups(
             PositionsResponse response, Function<String, List<GroupSummary.Position>> listPositions) {
         Predicate<GroupSummary> hasStoppedHere = group -> !group.getActive() && !group.getWithoutLocalClients();
-        boolean probing =
-                response.getGroupsList().stream().filter(hasStoppedHere).count() <= MAX_PROBED_GROUP_COUNT;
         Set<String> affectedTopics = findLastOffsets().keySet().stream()
                 .map(subject -> catalog.remoteTopics().get(StringUtils.substringBeforeLast(subject, "-")))
                 .filter(Objects::nonNull)
@@ -58,7 +56,7 @@ final class ForeignRecordInspector {
         Map<String, List<GroupSummary.Position>> positionsByGroup = new HashMap<>();
         for (GroupSummary group : response.getGroupsList()) {
             if (!group.getWithoutLocalClients()
-                    && ((probing && !group.getActive())
+                    && (!group.getActive()
                             || !Collections.disjoint(
                                     affectedTopics, group.getMirroredTopicsMap().keySet()))) {
                 positionsByGroup.put(
@@ -72,14 +70,12 @@ final class ForeignRecordInspector {
             return CompletableFuture.completedFuture(response);
         }
         Map<TopicIdPartition, Long> startOffsets = new HashMap<>();
-        if (probing) {
             response.getGroupsList().stream()
                     .filter(hasStoppedHere)
                     .flatMap(group -> positionsByGroup.getOrDefault(group.getGroup(), List.of()).stream())
                     .forEach(position ->
                             startOffsets.merge(getPartition(position), getFirstUnreadOffset(position), Math::min));
-        }
-        return CopyTailProbe.findForeignRecords(scheduler, logs, startOffsets, problems::reportForeignRecord)
+        return CopyTailProbe.findForeignRecords(scheduler, logs, storedMaps, startOffsets, problems::reportForeignRecord)
                 .thenApply(unprobed -> addResults(response, positionsByGroup, unprobed));
     }
 

@@ -1,5 +1,8 @@
 package io.sitemirror.worker.position;
 
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.offsetsync.map.OffsetMapBuilder;
+import io.sitemirror.worker.offsetsync.map.OffsetMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginHeader;
@@ -39,6 +42,8 @@ class ForeignRecordInspectorTest {
     private final ProblemRegistry problems = new ProblemRegistry();
     private final GroupSummary.Builder group =
             GroupSummary.newBuilder().setSite("east").setGroup("billing").putMirroredTopics("orders", 1);
+
+    private OffsetMap storedMap = OffsetMap.EMPTY;
 
     @Test
     void findsRecordsAtTheEndOfACopyBeforeItsSinkDoes() {
@@ -86,6 +91,29 @@ class ForeignRecordInspectorTest {
     }
 
     @Test
+    void findsRecordsForEveryGroupOfALargeMove() {
+        appendCopiedRecords(20);
+        storeMap();
+        log.appendRecords(List.of(new LogRecord(0, 1, null, null, new Header[0])));
+
+        assertThat(inspectGroups(200, 20))
+                .allSatisfy(result -> assertThat(result.getUnreadForeignTopicsList()).containsExactly(COPY));
+    }
+
+    @Test
+    void forwardedHeaderIsPendingUntilTheSinkHasPassedIt() {
+        appendCopiedRecords(20);
+        storeMap();
+        assertThat(inspectGroup(10).getLookupPending()).isFalse();
+
+        appendCopiedRecords(1);
+        assertThat(inspectGroup(10).getLookupPending()).isTrue();
+
+        storeMap();
+        assertThat(inspectGroup(10).getLookupPending()).isFalse();
+    }
+
+    @Test
     void unreadableCopyIsPending() {
         appendCopiedRecords(1);
         log.setHealth(SimulatedLog.Health.LEADERLESS);
@@ -101,23 +129,39 @@ class ForeignRecordInspectorTest {
         }
     }
 
+    private void storeMap() {
+        OffsetMapBuilder builder = new OffsetMapBuilder(OffsetMap.EMPTY, 0);
+        builder.startSegment(new OriginPosition(Uuid.ONE_UUID, 0, 0));
+        builder.advanceCopyEnd(log.getEndOffset(), 0);
+        storedMap = builder.build(0, 0, 0);
+    }
+
     private GroupSummary inspectGroup(long committedOffset) {
+        return inspectGroups(1, committedOffset).get(0);
+    }
+
+    private List<GroupSummary> inspectGroups(int groupCount, long committedOffset) {
+        PositionsResponse.Builder response = PositionsResponse.newBuilder().addGroups(group);
+        for (int index = 1; index < groupCount; index++) {
+            response.addGroups(group.clone().setGroup("group-" + index));
+        }
         RemoteTopic copy = new RemoteTopic(
                 new OriginTopic("north", "orders", Uuid.ONE_UUID, 1, Map.of()), COPY, topicId, 1, 1 << 20, true);
         CompletableFuture<PositionsResponse> result = new ForeignRecordInspector(
                         scheduler,
                         cluster.createLogReader(scheduler),
+ partition -> storedMap,
                         problems,
                         new TopicCatalog(true, Map.of(), Map.of(COPY, copy), Map.of()),
                         "north")
                 .inspectGroups(
-                        PositionsResponse.newBuilder().addGroups(group).build(),
+                        response.build(),
                         name -> List.of(GroupSummary.Position.newBuilder()
                                 .setTopic(COPY)
                                 .setCommittedOffset(committedOffset)
                                 .build()));
         scheduler.advanceTime(Duration.ofSeconds(3));
         assertThat(result).isDone();
-        return result.join().getGroups(0);
+        return result.join().getGroupsList();
     }
 }

@@ -1,5 +1,6 @@
 package io.sitemirror.worker.offsetsync.translation;
 
+import io.sitemirror.worker.offsetsync.map.OffsetMap;
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.history.HistoryEntry;
@@ -378,6 +379,11 @@ public final class SiteTranslator implements OffsetTranslator {
         return translator == null || !translator.log.isLoaded()
                 ? LocalLog.PENDING
                 : translator.log.findEndSince(nanoTime);
+    }
+
+    @Override
+    public OffsetMap getStoredMap(TopicIdPartition copy) {
+        return store.getIndex().getMap(CopyId.of(copy));
     }
 
     @Override
