@@ -47,3 +47,6 @@ No sequence needs to be stored. If the stored map is from an earlier leader epoc
 `HiddenTruncationTest.losesNoRecord` now requires every record in its 1,000 histories; it used to accept `copy_unverified` instead. A takeover after an election costs two more lookups.
 The first version ended the recovery at the stored epoch's end. That epoch can be older than the last records, so two seeds of `PositionSimulationTest` reported a truncation that had not happened.
 What remains needs a worker that fences without having read the syncs, or an expired producer state.
+
+With default settings that remainder loses nothing. Only workers then delete a copy's records, and only those that the origin has deleted, up to the end of the stored map.
+If that deletion passes the marker, the origin no longer has the lost records that the marker replaced.

@@ -13,3 +13,6 @@ Every copy has markers, because they fence former owners. These ways to fence wi
 
 A marker is the only entry without a record that a client can have appended. Workers of a6ff76c also stop only at a marker, so a rolling upgrade needs them.
 `OpenRecordBugsTest.copyOfANonTransactionalTopicHasNoMarker` is expected to fail.
+
+A planned handover could do without a marker: the former owner would store its end and sequence, and one successor would win that entry by its order in the sync topic. Not built.
+It would be a third way to take over, and the first crash would still write a marker that stops such a client.

@@ -36,4 +36,15 @@ Wrong guess: duplicates after a takeover in the first test run came from the tes
 **Test.** `MissedTombstoneTest`
 
 **Cost and limits.** A scan transfers the whole partition, and also runs for a gap of superseded values or markers, and after a takeover for backdated records.
-The gap is missed if the origin is no longer compacted, or if the lag is below 10 s. [docs/retention.md](../docs/retention.md#missed-tombstones) lists the keys that stay.
+The gap is missed if the lag is below 10 s. [docs/retention.md](../docs/retention.md#missed-tombstones) lists the keys that stay.
+
+**Keys that the first repair left.**
+
+| Case | Change |
+|---|---|
+| The value was adopted, or precedes a lost tail | `CopyLayout`, which the trimmer already had, says whether it belongs to the origin's current history |
+| The origin has stopped compacting | The catalog stores when. A gap after an earlier record is still suspected. |
+| The key hashes exceed the budget | The scan is repeated for up to 16 shares of the keys. Blocking instead would stop a large transactional changelog at each takeover with backdated records. |
+
+The others cannot be decided or refused. A value of a lost tail or a former topic was never the current topic's, so no tombstone of it was missed, and the copy may hold its only record.
+A `delete.retention.ms` below 10 s, or below the time of one read, also hides tombstones from the origin's own consumers. Pausing the partition would not remove the stale key, which is already in the copy.

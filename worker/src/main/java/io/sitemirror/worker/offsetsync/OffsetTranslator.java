@@ -1,11 +1,10 @@
 package io.sitemirror.worker.offsetsync;
 
-import org.apache.kafka.common.TopicIdPartition;
-import io.sitemirror.worker.offsetsync.map.OffsetMap;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.history.HistoryEntry;
 import io.sitemirror.worker.history.HistoryPosition;
 import io.sitemirror.worker.history.OriginHistory;
+import io.sitemirror.worker.offsetsync.map.OffsetMap;
 import io.sitemirror.worker.proto.AdoptedRecord;
 import io.sitemirror.worker.proto.CopyEnd;
 import io.sitemirror.worker.proto.EndedEpoch;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;

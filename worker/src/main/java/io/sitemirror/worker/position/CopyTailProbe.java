@@ -1,7 +1,5 @@
 package io.sitemirror.worker.position;
 
-import java.util.function.Function;
-import io.sitemirror.worker.offsetsync.map.OffsetMap;
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.worker.kafka.fetch.GuardedLogReader;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
@@ -11,6 +9,7 @@ import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.kafka.fetch.RecordIterator;
+import io.sitemirror.worker.offsetsync.map.OffsetMap;
 import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.runtime.FaultBoundary;
 import io.sitemirror.worker.runtime.Scheduler;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
@@ -91,7 +91,8 @@ final class CopyTailProbe {
         if (Math.max(startOffset, storedMaps.apply(partition).progress().copyEndOffset()) >= endOffset) {
             finishPartition(partition);
         } else if (!delay.isZero()) {
-            operations.add(scheduler.schedule(delay, () -> checkTail(partition, startOffset, endOffset, Duration.ZERO)));
+            operations.add(
+                    scheduler.schedule(delay, () -> checkTail(partition, startOffset, endOffset, Duration.ZERO)));
         } else {
             operations.add(
                     new TailReader(partition, Math.max(startOffset, endOffset - TAIL_OFFSET_COUNT), endOffset).cursor);

@@ -1,8 +1,8 @@
 package io.sitemirror.worker.position;
 
-import io.sitemirror.worker.offsetsync.map.OffsetMap;
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.worker.kafka.fetch.LogReader;
+import io.sitemirror.worker.offsetsync.map.OffsetMap;
 import io.sitemirror.worker.proto.GroupSummary;
 import io.sitemirror.worker.proto.PositionsResponse;
 import io.sitemirror.worker.runtime.Scheduler;
@@ -35,7 +35,12 @@ final class ForeignRecordInspector {
     private final String target;
 
     ForeignRecordInspector(
-            Scheduler scheduler, LogReader logs, Function<TopicIdPartition, OffsetMap> storedMaps, ProblemRegistry problems, TopicCatalog catalog, String target) {
+            Scheduler scheduler,
+            LogReader logs,
+            Function<TopicIdPartition, OffsetMap> storedMaps,
+            ProblemRegistry problems,
+            TopicCatalog catalog,
+            String target) {
         this.scheduler = scheduler;
         this.logs = logs;
         this.storedMaps = storedMaps;
@@ -70,12 +75,13 @@ final class ForeignRecordInspector {
             return CompletableFuture.completedFuture(response);
         }
         Map<TopicIdPartition, Long> startOffsets = new HashMap<>();
-            response.getGroupsList().stream()
-                    .filter(hasStoppedHere)
-                    .flatMap(group -> positionsByGroup.getOrDefault(group.getGroup(), List.of()).stream())
-                    .forEach(position ->
-                            startOffsets.merge(getPartition(position), getFirstUnreadOffset(position), Math::min));
-        return CopyTailProbe.findForeignRecords(scheduler, logs, storedMaps, startOffsets, problems::reportForeignRecord)
+        response.getGroupsList().stream()
+                .filter(hasStoppedHere)
+                .flatMap(group -> positionsByGroup.getOrDefault(group.getGroup(), List.of()).stream())
+                .forEach(position ->
+                        startOffsets.merge(getPartition(position), getFirstUnreadOffset(position), Math::min));
+        return CopyTailProbe.findForeignRecords(
+                        scheduler, logs, storedMaps, startOffsets, problems::reportForeignRecord)
                 .thenApply(unprobed -> addResults(response, positionsByGroup, unprobed));
     }
 

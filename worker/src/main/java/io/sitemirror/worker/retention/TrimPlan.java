@@ -1,7 +1,8 @@
 package io.sitemirror.worker.retention;
 
 import io.sitemirror.worker.config.ReplicationConfig;
-import io.sitemirror.worker.retention.CopyLayout.Section;
+import io.sitemirror.worker.offsetsync.map.CopyLayout;
+import io.sitemirror.worker.offsetsync.map.CopyLayout.Section;
 import io.sitemirror.worker.topic.TrimPolicy;
 import org.jspecify.annotations.Nullable;
 

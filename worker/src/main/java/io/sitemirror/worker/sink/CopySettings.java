@@ -12,7 +12,7 @@ import io.sitemirror.worker.topic.RemoteTopic;
  * @param configured whether the configuration copies the topic to this site, even if its origin has deleted it
  * @param retentionMs the origin topic's retention time, or {@link Long#MAX_VALUE} if it is unlimited
  * @param retentionBytes its size limit, or {@link Long#MAX_VALUE} if it is unlimited
- * @param tombstoneRetentionMs its {@code delete.retention.ms}, or {@link Long#MAX_VALUE} if it is not compacted
+ * @param tombstoneRetentionMs its {@code delete.retention.ms}, or {@link Long#MAX_VALUE} if it was never compacted
  */
 record CopySettings(
         RemoteTopic topic,
@@ -33,7 +33,7 @@ record CopySettings(
                 adoptionChoice,
                 topic.origin().getRetentionMs(),
                 topic.origin().getRetentionBytes(),
-                CopyRetention.getTombstoneRetentionMs(topic.origin()));
+                CopyRetention.getTombstoneRetentionMs(topic));
     }
 
     /** Returns whether records of {@code partition} should be requested from the origin. */

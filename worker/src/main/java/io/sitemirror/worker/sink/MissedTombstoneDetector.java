@@ -9,6 +9,7 @@ import io.sitemirror.worker.sink.divergence.SearchScope;
 import io.sitemirror.worker.sink.status.PartitionProblems;
 import io.sitemirror.worker.sink.tombstone.RepairBudget;
 import io.sitemirror.worker.sink.tombstone.TombstoneRepair;
+import io.sitemirror.worker.topic.RemoteTopic;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +50,7 @@ final class MissedTombstoneDetector {
         if (repair != null && !(repair.continuesAt(start) && repair.isScanComplete())) {
             cancelRepair();
         }
-        long maxAgeMs = Math.max(settings.get().tombstoneRetentionMs(), MIN_AGE_MS);
+        long maxAgeMs = getMaxAgeMs(queue);
         long offset = repair != null && repair.coversBlock(block, maxAgeMs)
                 ? -1
                 : findOldGap(block, start.offset(), maxAgeMs, queue);
@@ -78,14 +79,14 @@ final class MissedTombstoneDetector {
             return true;
         }
         if (queue.isEmpty()) {
-            repair.advanceScan(scopeFactory, copyEndOffset, onChange);
+            repair.advanceScan(scopeFactory, settings.get().topic().adoptedPrefixes(), copyEndOffset, onChange);
         }
         return false;
     }
 
     /** Returns whether a cleaner can have removed a tombstone that the origin wrote after the position of {@code queue}. */
     boolean mayMissTombstones(RecordQueue queue) {
-        long maxAgeMs = Math.max(settings.get().tombstoneRetentionMs(), MIN_AGE_MS);
+        long maxAgeMs = getMaxAgeMs(queue);
         return !isRecent(queue, maxAgeMs) && isOld(getLastTimestamp(queue), maxAgeMs);
     }
 
@@ -95,6 +96,15 @@ final class MissedTombstoneDetector {
             repair.releaseMemory();
             repair = null;
         }
+    }
+
+    /** Returns {@link Long#MAX_VALUE} if the origin has not been compacted since it got the last record of {@code queue}. */
+    private long getMaxAgeMs(RecordQueue queue) {
+        RemoteTopic topic = settings.get().topic();
+        return topic.origin().isCompacted()
+                        || getLastTimestamp(queue) <= topic.history().compactionEndedMs()
+                ? Math.max(settings.get().tombstoneRetentionMs(), MIN_AGE_MS)
+                : Long.MAX_VALUE;
     }
 
     private void reportGap() {

@@ -192,9 +192,10 @@ final class SinkTask {
     private RemoteTopic addObservedHistory(RemoteTopic topic) {
         int initialCount = initialPartitionCounts.merge(topic.topicId(), topic.getInitialPartitionCount(), Math::min);
         return topic.withHistory(new CopyHistory(
-                topic.history().newTopic(),
-                topic.partitionCount() - initialCount,
-                topic.history().createdMs()));
+                        topic.history().newTopic(),
+                        topic.partitionCount() - initialCount,
+                        topic.history().createdMs())
+                .withCompactionEnd(topic.history().compactionEndedMs()));
     }
 
     private FlowCounters getCounters(String origin) {

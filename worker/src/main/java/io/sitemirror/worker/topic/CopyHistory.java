@@ -8,13 +8,19 @@ package io.sitemirror.worker.topic;
  * @param createdMs the wall-clock time at which workers created the copy, or 0 if it is unknown
  * @param lateStart whether a rule has ever set a start other than {@code earliest}, so that the first records may be left out
  * @param replacedMs the wall-clock time at which this entry replaced that of a deleted copy; 0 if it replaced none, or its refill was released
+ * @param compactionEndedMs the wall-clock time at which this site learnt that the origin topic had stopped compacting, or 0
  */
 public record CopyHistory(
-        boolean newTopic, int addedPartitionCount, long createdMs, boolean lateStart, long replacedMs) {
+        boolean newTopic,
+        int addedPartitionCount,
+        long createdMs,
+        boolean lateStart,
+        long replacedMs,
+        long compactionEndedMs) {
     public static final CopyHistory INITIAL = new CopyHistory(false, 0);
 
     public CopyHistory(boolean newTopic, int addedPartitionCount, long createdMs) {
-        this(newTopic, addedPartitionCount, createdMs, false, 0);
+        this(newTopic, addedPartitionCount, createdMs, false, 0, 0);
     }
 
     public CopyHistory(boolean newTopic, int addedPartitionCount) {
@@ -22,10 +28,14 @@ public record CopyHistory(
     }
 
     public CopyHistory withLateStart() {
-        return new CopyHistory(newTopic, addedPartitionCount, createdMs, true, replacedMs);
+        return new CopyHistory(newTopic, addedPartitionCount, createdMs, true, replacedMs, compactionEndedMs);
     }
 
     public CopyHistory withReplacementTime(long timeMs) {
-        return new CopyHistory(newTopic, addedPartitionCount, createdMs, lateStart, timeMs);
+        return new CopyHistory(newTopic, addedPartitionCount, createdMs, lateStart, timeMs, compactionEndedMs);
+    }
+
+    public CopyHistory withCompactionEnd(long timeMs) {
+        return new CopyHistory(newTopic, addedPartitionCount, createdMs, lateStart, replacedMs, timeMs);
     }
 }

@@ -137,9 +137,12 @@ public final class CopyRetention {
         return configs;
     }
 
-    /** Returns {@link Long#MAX_VALUE} unless {@code origin} is compacted. */
-    public static long getTombstoneRetentionMs(OriginTopic origin) {
-        return origin.isCompacted() ? parseLimit(origin.configs(), DELETE_RETENTION_MS_CONFIG) : UNLIMITED;
+    /** Returns {@link Long#MAX_VALUE} unless the origin of {@code copy} is compacted, or has been. */
+    public static long getTombstoneRetentionMs(RemoteTopic copy) {
+        OriginTopic origin = copy.origin();
+        return origin.isCompacted() || copy.history().compactionEndedMs() > 0
+                ? parseLimit(origin.configs(), DELETE_RETENTION_MS_CONFIG)
+                : UNLIMITED;
     }
 
     /** Returns whether {@code value} is a limit that workers have raised, and lower again if the brokers reject it. */

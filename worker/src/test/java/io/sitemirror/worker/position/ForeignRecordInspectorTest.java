@@ -1,14 +1,14 @@
 package io.sitemirror.worker.position;
 
-import io.sitemirror.client.OriginPosition;
-import io.sitemirror.worker.offsetsync.map.OffsetMapBuilder;
-import io.sitemirror.worker.offsetsync.map.OffsetMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginHeader;
+import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.kafka.produce.ProduceBatch;
+import io.sitemirror.worker.offsetsync.map.OffsetMap;
+import io.sitemirror.worker.offsetsync.map.OffsetMapBuilder;
 import io.sitemirror.worker.position.query.FailoverReport;
 import io.sitemirror.worker.position.query.FailoverRun;
 import io.sitemirror.worker.proto.GroupSummary;
@@ -97,7 +97,8 @@ class ForeignRecordInspectorTest {
         log.appendRecords(List.of(new LogRecord(0, 1, null, null, new Header[0])));
 
         assertThat(inspectGroups(200, 20))
-                .allSatisfy(result -> assertThat(result.getUnreadForeignTopicsList()).containsExactly(COPY));
+                .allSatisfy(result ->
+                        assertThat(result.getUnreadForeignTopicsList()).containsExactly(COPY));
     }
 
     @Test
@@ -150,7 +151,7 @@ class ForeignRecordInspectorTest {
         CompletableFuture<PositionsResponse> result = new ForeignRecordInspector(
                         scheduler,
                         cluster.createLogReader(scheduler),
- partition -> storedMap,
+                        partition -> storedMap,
                         problems,
                         new TopicCatalog(true, Map.of(), Map.of(COPY, copy), Map.of()),
                         "north")

@@ -111,6 +111,17 @@ class CopyTrimmerIT {
         assertThat(harbor.trimAfter(DELAY)).isZero();
     }
 
+    /** Only those records show a successor where to resume. */
+    @Test
+    void deletesNoRecordBeyondTheStoredMap() {
+        harbor.copyRecords(0, 60);
+        harbor.copyRecordsWithoutStoringTheMap(60, 100);
+        harbor.originStartOffset = 100;
+        harbor.trimAfter(Duration.ZERO);
+
+        assertThat(harbor.trimAfter(Duration.ofDays(365))).isEqualTo(60);
+    }
+
     /** Every third origin offset is a marker, so the offset map has evicted most ranges. */
     @ParameterizedTest
     @CsvSource({"1, 1", "4502, 3002", "4503, 3002", "10000, 6667"})

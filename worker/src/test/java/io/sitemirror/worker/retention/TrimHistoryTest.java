@@ -3,7 +3,8 @@ package io.sitemirror.worker.retention;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.worker.config.ReplicationConfig;
-import io.sitemirror.worker.retention.CopyLayout.Section;
+import io.sitemirror.worker.offsetsync.map.CopyLayout;
+import io.sitemirror.worker.offsetsync.map.CopyLayout.Section;
 import io.sitemirror.worker.retention.TrimHistory.LogStart;
 import io.sitemirror.worker.retention.TrimHistory.Replacement;
 import io.sitemirror.worker.testing.TestConfigs;

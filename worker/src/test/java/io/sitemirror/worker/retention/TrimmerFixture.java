@@ -176,6 +176,12 @@ final class TrimmerFixture implements AutoCloseable, RetentionContext.Sites {
         appendCopiedRecords(originOffsets.toArray(), System.currentTimeMillis(), "value");
     }
 
+    void copyRecordsWithoutStoringTheMap(long firstOffset, long endOffset) {
+        OffsetMap storedMap = map;
+        copyRecords(firstOffset, endOffset);
+        map = storedMap;
+    }
+
     void copyLargeRecord(Duration age, int valueSize) {
         appendCopiedRecords(
                 new long[] {map.progress().originEnd().offset()},

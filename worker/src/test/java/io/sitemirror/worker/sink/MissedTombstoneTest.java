@@ -10,12 +10,21 @@ import io.sitemirror.worker.feed.FeedListener;
 import io.sitemirror.worker.feed.FeedSubscription;
 import io.sitemirror.worker.feed.InferredTombstone;
 import io.sitemirror.worker.feed.OriginFeed;
+import io.sitemirror.worker.feed.PackedRecords;
+import io.sitemirror.worker.feed.RecordBlock;
+import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
+import io.sitemirror.worker.offsetsync.PartitionRecorder;
+import io.sitemirror.worker.sink.divergence.SearchScope;
+import io.sitemirror.worker.sink.tombstone.RepairBudget;
+import io.sitemirror.worker.sink.tombstone.TombstoneRepair;
 import io.sitemirror.worker.status.Problem;
 import io.sitemirror.worker.testing.SimulatedLog;
 import io.sitemirror.worker.testing.TestConfigs;
+import io.sitemirror.worker.topic.AdoptedPrefix;
 import io.sitemirror.worker.topic.CopyHistory;
+import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
 import java.nio.ByteBuffer;
@@ -27,7 +36,10 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.header.Header;
 import org.junit.jupiter.api.BeforeEach;
@@ -163,6 +175,80 @@ class MissedTombstoneTest extends LinkedSinkScenario {
     }
 
     @Test
+    void deletesAKeyWhoseValuePrecedesALostTail() {
+        appendRecord(1, null);
+        runSink();
+        origin.truncate(1);
+        appendRecord(2, VALUE);
+        runSink();
+        appendRecord(0, null);
+        appendRecord(3, VALUE);
+        waitAndRemoveTombstones();
+
+        runSink();
+
+        assertThat(getLiveKeys(copy)).containsExactly(2, 3);
+        assertThat(getIncidentKinds()).doesNotContain(INCIDENT);
+    }
+
+    @Test
+    void deletesAKeyWhoseValueWasAdopted() {
+        copy.appendRecords(origin.getRecordHistory());
+        OriginPosition progress = new OriginPosition(origin.getTopicId(), OriginPosition.UNKNOWN_EPOCH, 1);
+        updateCopy(topic -> topic.withAdoptedPrefixes(Map.of(0, new AdoptedPrefix(1, progress))));
+        appendRecord(1, VALUE);
+        runSink();
+        appendRecord(0, null);
+        appendRecord(2, VALUE);
+        waitAndRemoveTombstones();
+
+        runSink();
+
+        assertThat(getLiveKeys(copy)).containsExactly(1, 2);
+        assertThat(getIncidentKinds()).isEmpty();
+    }
+
+    @Test
+    void deletesAKeyOfAnOriginThatHasSinceStoppedCompacting() {
+        runSink();
+        deleteKeyAndWait(3, true);
+        Map<String, String> configs = Map.of("cleanup.policy", "delete", "delete.retention.ms", "120000");
+        OriginTopic uncompacted = new OriginTopic("north", "orders", origin.getTopicId(), 1, configs);
+        updateCopy(topic -> new RemoteTopic(uncompacted, topic.name(), topic.topicId(), 1, 1_000, true)
+                .withHistory(topic.history().withCompactionEnd(target.simulation.getCurrentTimeMillis())));
+
+        runSink();
+
+        assertThat(listInferredKeys()).containsExactly(0);
+    }
+
+    /** The hashes of 100 keys need 2,400 bytes. */
+    @ParameterizedTest
+    @CsvSource({"1500, 3, false", "300, 0, true"})
+    void scansTooManyKeysInShares(long budgetBytes, int expectedCount, boolean expectedIncomplete) {
+        IntStream.range(1, 100).forEach(key -> appendRecord(key, VALUE));
+        runSink();
+        OriginPosition position = new OriginPosition(origin.getTopicId(), 0, origin.getEndOffset());
+        IntStream.of(7, 8, 9).forEach(key -> appendRecord(key, null));
+        waitAndRemoveTombstones();
+        AtomicBoolean incomplete = new AtomicBoolean();
+        TombstoneRepair repair = new TombstoneRepair(
+                target.simulation, new RepairBudget(budgetBytes), position, () -> incomplete.set(true));
+        SearchScope scope = openCopy();
+
+        for (int second = 0; second < 30; second++) {
+            repair.advanceScan(() -> scope, Map.of(), copy.getEndOffset(), () -> {});
+            target.advanceMillis(1_000);
+        }
+
+        assertThat(repair.isScanComplete()).isTrue();
+        RecordBlock gap = new RecordBlock(
+                PackedRecords.packRecords(List.of()), "none", new OriginPosition(origin.getTopicId(), 0, 103), 103, 0);
+        assertThat(repair.repairBlock(gap).records().size()).isEqualTo(expectedCount);
+        assertThat(incomplete.get()).isEqualTo(expectedIncomplete);
+    }
+
+    @Test
     void keepsAKeyThatRetentionHasRemovedAtTheOrigin() {
         appendRecord(1, VALUE);
         runSink();
@@ -214,17 +300,34 @@ class MissedTombstoneTest extends LinkedSinkScenario {
     @Test
     void newCopyMissesNoTombstone() {
         deleteKeyAndWait(3, true);
-        RemoteTopic topic = target.catalog
-                .get()
-                .remoteTopics()
-                .get(SinkFixture.COPY)
-                .withHistory(new CopyHistory(false, 0, target.simulation.getCurrentTimeMillis()));
-        target.catalog.set(new TopicCatalog(true, Map.of(), Map.of(topic.name(), topic), Map.of()));
+        updateCopy(topic -> topic.withHistory(new CopyHistory(false, 0, target.simulation.getCurrentTimeMillis())));
 
         runSink();
 
         assertThat(copy.getRecordHistory()).hasSize(1);
         assertThat(getIncidentKinds()).isEmpty();
+    }
+
+    private void updateCopy(UnaryOperator<RemoteTopic> change) {
+        RemoteTopic topic = change.apply(target.catalog.get().remoteTopics().get(SinkFixture.COPY));
+        target.catalog.set(new TopicCatalog(true, Map.of(), Map.of(topic.name(), topic), Map.of()));
+    }
+
+    private SearchScope openCopy() {
+        TopicIdPartition partition = new TopicIdPartition(copy.getTopicId(), 0, SinkFixture.COPY);
+        long endOffset = copy.getEndOffset();
+        copy.appendMarker(new ProducerIdentity("test", 99, (short) 1), true);
+        List<PartitionRecorder> recorders = new ArrayList<>();
+        target.productionSyncs.get(0).recorder.open(partition, endOffset, 0, endOffset, null, Map.of(), recorders::add);
+        target.advanceMillis(2_000);
+        return new SearchScope(
+                target.simulation,
+                target.cluster.createLogReader(target.simulation),
+                partition,
+                recorders.get(0),
+                lane.feed,
+                new OriginPartition("north", "orders", 0),
+                error -> {});
     }
 
     private void deleteKeyAndWait(int minutes, boolean compacts) {

@@ -263,19 +263,6 @@ public record OffsetMap(
         return new ConvertedCommit(position, readEndOffset == copyOffset, getGapsBefore(readEndOffset));
     }
 
-    /**
-     * Returns whether the origin had no committed record from {@code start} up to {@code endOffset}, given that the
-     * copy has none between them. {@code copyOffset} is the offset that follows them in the copy.
-     */
-    public boolean provesEmptyRange(OriginPosition start, long endOffset, long copyOffset) {
-        return copyOffset >= completeFromOffset
-                && losses.stream()
-                        .map(RetentionLoss::gap)
-                        .noneMatch(gap -> gap.end().topicId().equals(start.topicId())
-                                && gap.start().offset() < endOffset
-                                && gap.end().offset() > start.offset());
-    }
-
     /** Returns the copy offset after the last record, or 0. */
     public long getRecordsEndOffset() {
         OffsetRange last = getLastRange();

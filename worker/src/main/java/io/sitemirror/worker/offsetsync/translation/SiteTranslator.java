@@ -1,6 +1,5 @@
 package io.sitemirror.worker.offsetsync.translation;
 
-import io.sitemirror.worker.offsetsync.map.OffsetMap;
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.history.HistoryEntry;
@@ -18,6 +17,7 @@ import io.sitemirror.worker.offsetsync.log.EpochMonitor;
 import io.sitemirror.worker.offsetsync.log.LocalLog;
 import io.sitemirror.worker.offsetsync.log.PartitionReader;
 import io.sitemirror.worker.offsetsync.map.CopyId;
+import io.sitemirror.worker.offsetsync.map.OffsetMap;
 import io.sitemirror.worker.offsetsync.search.AdoptedPositionSearch;
 import io.sitemirror.worker.offsetsync.search.HeaderCache;
 import io.sitemirror.worker.offsetsync.store.SyncStore;

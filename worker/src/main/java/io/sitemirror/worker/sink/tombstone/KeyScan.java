@@ -14,8 +14,10 @@ import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.kafka.fetch.RecordIterator;
 import io.sitemirror.worker.offsetsync.MappedRecords;
+import io.sitemirror.worker.offsetsync.map.CopyLayout;
 import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.sink.divergence.SearchScope;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
@@ -38,6 +40,15 @@ final class KeyScan implements Cancellable {
         OUT_OF_MEMORY
     }
 
+    /** The keys whose hashes have the remainder {@code index}. A scan of too many keys is repeated for each share. */
+    record KeyShare(int index, int count) {
+        static final KeyShare ALL = new KeyShare(0, 1);
+
+        boolean contains(long keyHash) {
+            return Math.floorMod(HashCommon.mix(keyHash), count) == index;
+        }
+    }
+
     private static final Duration END_CHECK_INTERVAL = Duration.ofMillis(200);
 
     /** A scan of an unreachable origin must not keep those of other origins waiting. */
@@ -49,7 +60,8 @@ final class KeyScan implements Cancellable {
     private final LongSet originKeyHashes = new LongOpenHashSet();
     private final SearchScope scope;
     private final OriginPosition position;
-    private final long copyStartOffset;
+    private final CopyLayout layout;
+    private final KeyShare share;
     private final long copyEndOffset;
     private final PendingTombstones tombstones;
     private final RepairBudget.Reservation reservation;
@@ -64,20 +76,22 @@ final class KeyScan implements Cancellable {
      * Starts the scan.
      *
      * @param position up to which the copy is complete
-     * @param copyStartOffset from which on the copy's records have the history of {@code position}
+     * @param layout shows which of the copy's records have the history of {@code position}
      * @param tombstones receives the result
      */
     KeyScan(
             SearchScope scope,
             OriginPosition position,
-            long copyStartOffset,
+            CopyLayout layout,
+            KeyShare share,
             long copyEndOffset,
             PendingTombstones tombstones,
             RepairBudget.Reservation reservation,
             Consumer<Outcome> onFinished) {
         this.scope = scope;
         this.position = position;
-        this.copyStartOffset = copyStartOffset;
+        this.layout = layout;
+        this.share = share;
         this.copyEndOffset = copyEndOffset;
         this.tombstones = tombstones;
         this.reservation = reservation;
@@ -174,7 +188,7 @@ final class KeyScan implements Cancellable {
         public void onBlock(RecordBlock block) {
             for (OriginRecord record : block.records()) {
                 ByteBuffer key = record.key();
-                if (key != null) {
+                if (key != null && share.contains(hashKey(key))) {
                     originKeyHashes.add(hashKey(key));
                     if (record.value() == null && record.offset() >= position.offset()) {
                         tombstones.addOriginTombstone(record.offset(), key);
@@ -216,10 +230,10 @@ final class KeyScan implements Cancellable {
                     markerProducerIds.add(batch.producerId());
                     continue;
                 }
-                boolean current = batch.baseOffset() >= copyStartOffset && isCopiedBatch(batch);
+                boolean copied = isCopiedBatch(batch);
                 try (RecordIterator records = batch.openValidRecords()) {
                     for (LogRecord record = records.readNext(); record != null; record = records.readNext()) {
-                        applyRecord(record, current);
+                        applyRecord(record, copied);
                     }
                 }
             }
@@ -236,19 +250,34 @@ final class KeyScan implements Cancellable {
                             || map.mapsOffset(batch.baseOffset(), batch.lastOffset() + 1));
         }
 
-        private void applyRecord(LogRecord record, boolean current) {
+        private void applyRecord(LogRecord record, boolean copied) {
             ByteBuffer key = record.key();
-            if (key == null || originKeyHashes.contains(hashKey(key))) {
+            if (key == null || !share.contains(hashKey(key)) || originKeyHashes.contains(hashKey(key))) {
                 return;
             }
-            OriginHeader header = current ? OriginHeader.find(record.headers()).orElse(null) : null;
-            hasUndecidedKeys |= record.value() != null && header == null;
+            long originOffset = findMinOriginOffset(record, copied);
+            hasUndecidedKeys |= record.value() != null && originOffset < 0;
             // Retention, and not a tombstone, has removed a record below the origin's log start.
-            if (record.value() != null && header != null && header.offset() >= originStartOffset) {
+            if (record.value() != null && originOffset >= originStartOffset) {
                 tombstones.addDeletedKey(key);
             } else {
                 tombstones.removeDeletedKey(key);
             }
+        }
+
+        /** Returns a lower bound of the offset at which the origin's current history had {@code record}, or -1 if it may not have. */
+        private long findMinOriginOffset(LogRecord record, boolean copied) {
+            CopyLayout.Section section = layout.findSection(record.offset());
+            if (section == null) {
+                return -1;
+            }
+            if (!section.hasHeaders()) {
+                return section.hasReplacedRecords() || originStartOffset > 0 ? -1 : 0;
+            }
+            return OriginHeader.find(record.headers())
+                    .map(OriginHeader::offset)
+                    .filter(offset -> copied && offset < section.commonEndOffset())
+                    .orElse(-1L);
         }
 
         @Override

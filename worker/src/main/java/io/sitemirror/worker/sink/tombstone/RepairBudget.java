@@ -24,6 +24,10 @@ public final class RepairBudget {
                 : scanCount < MAX_SCAN_COUNT && usedBytes < maxBytes / 2;
     }
 
+    boolean isTooLarge(long partitionBytes) {
+        return partitionBytes > maxBytes / 4 * 3;
+    }
+
     Reservation startScan() {
         return new Reservation();
     }
@@ -46,7 +50,7 @@ public final class RepairBudget {
 
         /** Returns whether this partition alone needs more than it can ever get. */
         boolean isTooLarge() {
-            return bytes > maxBytes / 4 * 3;
+            return RepairBudget.this.isTooLarge(bytes);
         }
 
         void finishScan() {

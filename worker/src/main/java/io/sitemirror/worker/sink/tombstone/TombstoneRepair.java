@@ -2,9 +2,13 @@ package io.sitemirror.worker.sink.tombstone;
 
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.feed.RecordBlock;
+import io.sitemirror.worker.offsetsync.map.CopyLayout;
+import io.sitemirror.worker.offsetsync.map.OffsetMap;
 import io.sitemirror.worker.runtime.Scheduler;
 import io.sitemirror.worker.sink.divergence.SearchScope;
-import java.util.List;
+import io.sitemirror.worker.topic.AdoptedPrefix;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +25,9 @@ public final class TombstoneRepair {
     /** A partition spends at most a tenth of its time in scans. */
     private static final int MIN_SCAN_INTERVAL_FACTOR = 10;
 
+    /** Each share transfers the whole partition. */
+    private static final int MAX_SHARE_COUNT = 16;
+
     private final Scheduler scheduler;
     private final RepairBudget budget;
     private final Runnable onIncomplete;
@@ -33,6 +40,11 @@ public final class TombstoneRepair {
 
     /** The origin offset up to which the scan has read, or -1 before its end. */
     private long scannedEndOffset = -1;
+
+    private KeyScan.KeyShare share = KeyScan.KeyShare.ALL;
+
+    /** Where the origin ended in the scan of the first share. */
+    private long firstEndOffset;
 
     private long scanStartNanos;
     private long scanDurationNanos;
@@ -75,9 +87,14 @@ public final class TombstoneRepair {
     /**
      * Starts the scan unless it runs, or must wait for others. The copy must have all records before the position.
      *
+     * @param prefixes the copy's adopted records, by partition index
      * @param copyEndOffset the copy's log end
      */
-    public void advanceScan(Supplier<SearchScope> scopeFactory, long copyEndOffset, Runnable onFinished) {
+    public void advanceScan(
+            Supplier<SearchScope> scopeFactory,
+            Map<Integer, AdoptedPrefix> prefixes,
+            long copyEndOffset,
+            Runnable onFinished) {
         if (scan != null
                 || isScanComplete()
                 || scheduler.getNanoTime() - retryNanos < 0
@@ -85,23 +102,29 @@ public final class TombstoneRepair {
             return;
         }
         SearchScope scope = scopeFactory.get();
-        List<Long> segmentStarts = scope.recorder().getSegmentStartOffsets();
-        RepairBudget.Reservation scanReservation = budget.startScan();
-        reservation = scanReservation;
+        CopyLayout layout = CopyLayout.create(
+                (OffsetMap) scope.recorder().getMap(), prefixes.get(scope.copy().partition()), position.topicId());
+        reservation = budget.startScan();
         scanStartNanos = scheduler.getNanoTime();
-        scan = new KeyScan(
-                scope,
-                position,
-                segmentStarts.isEmpty() ? copyEndOffset : segmentStarts.get(segmentStarts.size() - 1),
-                copyEndOffset,
-                tombstones,
-                scanReservation,
-                outcome -> {
-                    applyOutcome(outcome, scope, scanReservation);
-                    if (isScanComplete()) {
-                        onFinished.run();
-                    }
-                });
+        share = new KeyScan.KeyShare(0, share.count());
+        scanShare(scope, layout, copyEndOffset, onFinished);
+    }
+
+    private void scanShare(SearchScope scope, CopyLayout layout, long copyEndOffset, Runnable onFinished) {
+        RepairBudget.Reservation scanReservation = Objects.requireNonNull(reservation);
+        scan = new KeyScan(scope, position, layout, share, copyEndOffset, tombstones, scanReservation, outcome -> {
+            if (outcome != KeyScan.Outcome.COMPLETE) {
+                handleFailure(outcome, scanReservation);
+            } else if (finishShare()) {
+                finishScan(scope, scanReservation);
+            } else {
+                scanShare(scope, layout, copyEndOffset, onFinished);
+                return;
+            }
+            if (isScanComplete()) {
+                onFinished.run();
+            }
+        });
     }
 
     /** Returns {@code block}, which {@link #continuesAt} the position, with the missed tombstones. */
@@ -132,32 +155,44 @@ public final class TombstoneRepair {
         }
     }
 
-    private void applyOutcome(KeyScan.Outcome outcome, SearchScope scope, RepairBudget.Reservation scanReservation) {
-        if (outcome == KeyScan.Outcome.COMPLETE && scan != null) {
-            LOG.info(
-                    "Deleting {} keys of {} whose tombstones the origin removed before they were copied",
-                    tombstones.getDeletedKeyCount(),
-                    scope.copy().topicPartition());
-            if (scan.hasUndecidedKeys()) {
-                onIncomplete.run();
-            }
-            scannedEndOffset = scan.getOriginEndOffset();
-            originReadNanos = scan.getOriginReadNanos();
-            scanDurationNanos = scheduler.getNanoTime() - scanStartNanos;
-            scan = null;
-            scanReservation.finishScan();
-            scanReservation.resize(tombstones.getSizeInBytes());
-            return;
+    /** Returns whether the share was the last. */
+    private boolean finishShare() {
+        KeyScan finished = Objects.requireNonNull(scan);
+        if (finished.hasUndecidedKeys()) {
+            onIncomplete.run();
         }
-        if (outcome == KeyScan.Outcome.OUT_OF_MEMORY) {
-            large = true;
-            if (scanReservation.isTooLarge()) {
-                scannedEndOffset = Long.MAX_VALUE;
-                onIncomplete.run();
-            }
-        } else {
+        if (share.index() == 0) {
+            firstEndOffset = finished.getOriginEndOffset();
+            originReadNanos = finished.getOriginReadNanos();
+        }
+        share = new KeyScan.KeyShare(share.index() + 1, share.count());
+        return share.index() == share.count();
+    }
+
+    private void finishScan(SearchScope scope, RepairBudget.Reservation scanReservation) {
+        LOG.info(
+                "Deleting {} keys of {} whose tombstones the origin removed before they were copied",
+                tombstones.getDeletedKeyCount(),
+                scope.copy().topicPartition());
+        scannedEndOffset = firstEndOffset;
+        scanDurationNanos = scheduler.getNanoTime() - scanStartNanos;
+        scan = null;
+        scanReservation.finishScan();
+        scanReservation.resize(tombstones.getSizeInBytes());
+    }
+
+    private void handleFailure(KeyScan.Outcome outcome, RepairBudget.Reservation scanReservation) {
+        if (outcome != KeyScan.Outcome.OUT_OF_MEMORY) {
             retryNanos = scheduler.getNanoTime() + KeyScan.STALL_TIMEOUT.toNanos();
+        } else if (scanReservation.isTooLarge()
+                && share.count() < MAX_SHARE_COUNT
+                && !budget.isTooLarge(tombstones.getSizeInBytes())) {
+            share = new KeyScan.KeyShare(0, 2 * share.count());
+        } else if (scanReservation.isTooLarge()) {
+            scannedEndOffset = Long.MAX_VALUE;
+            onIncomplete.run();
         }
+        large |= outcome == KeyScan.Outcome.OUT_OF_MEMORY;
         releaseMemory();
     }
 }

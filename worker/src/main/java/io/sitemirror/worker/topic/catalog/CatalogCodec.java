@@ -61,6 +61,7 @@ final class CatalogCodec {
                     .setAddedPartitionCount(topic.history().addedPartitionCount())
                     .setCreatedMs(topic.history().createdMs())
                     .setReplacedMs(topic.history().replacedMs())
+                    .setCompactionEndedMs(topic.history().compactionEndedMs())
                     .setLateStart(topic.history().lateStart());
         } else if (entry instanceof Adoption adoption) {
             message.setAdoption(encodeAdoption(adoption));
@@ -144,7 +145,8 @@ final class CatalogCodec {
                                 copy.getAddedPartitionCount(),
                                 copy.getCreatedMs(),
                                 copy.getLateStart(),
-                                copy.getReplacedMs())));
+                                copy.getReplacedMs(),
+                                copy.getCompactionEndedMs())));
             }
             case ADOPTION -> decodeAdoption(message.getAdoption());
             case IMPORTED_ACL ->

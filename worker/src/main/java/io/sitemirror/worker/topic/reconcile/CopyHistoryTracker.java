@@ -100,9 +100,22 @@ final class CopyHistoryTracker {
                         ? new Copy(copy.topic()
                                 .withHistory(
                                         addLateStart(state, copy.topic(), getHistory(state, copiedSites, copy.topic()))
-                                                .withReplacementTime(getReplacementTime(state, copy.topic(), nowMs))))
+                                                .withReplacementTime(getReplacementTime(state, copy.topic(), nowMs))
+                                                .withCompactionEnd(getCompactionEnd(state, copy.topic(), nowMs))))
                         : entry)
                 .toList();
+    }
+
+    private static long getCompactionEnd(CatalogState state, RemoteTopic topic, long nowMs) {
+        Copy stored = state.getCopy(topic.name());
+        if (stored == null
+                || topic.origin().isCompacted()
+                || !stored.topic().origin().topicId().equals(topic.origin().topicId())) {
+            return 0;
+        }
+        return stored.topic().origin().isCompacted()
+                ? nowMs
+                : stored.topic().history().compactionEndedMs();
     }
 
     /** The reservation between a copy's deletion and its creation has the zero topic ID, and keeps the evidence. */

@@ -18,6 +18,7 @@ class CopyHistoryTrackerTest {
     private long nowMs = 1_000;
     private CopyHistoryTracker tracker =
             new CopyHistoryTracker((config, topic) -> !topic.name().equals("excluded"));
+    private Map<String, String> originConfigs = Map.of();
 
     @Test
     void countsThePartitionsThatAreYoungerThanTheCopy() {
@@ -93,6 +94,20 @@ class CopyHistoryTrackerTest {
         assertThat(storeCopy("orders", 1, 3, 4).replacedMs()).isEqualTo(3_000);
     }
 
+    @Test
+    void storesWhenTheOriginTopicStoppedCompacting() {
+        originConfigs = Map.of("cleanup.policy", "compact");
+        assertThat(storeCopy("orders", 1, 1, 1).compactionEndedMs()).isZero();
+
+        originConfigs = Map.of("cleanup.policy", "delete");
+        nowMs = 2_000;
+        storeCopy("orders", 1, 1, 1);
+        nowMs = 3_000;
+
+        assertThat(storeCopy("orders", 1, 1, 1).compactionEndedMs()).isEqualTo(2_000);
+        assertThat(storeCopy("orders", 2, 1, 1).compactionEndedMs()).isZero();
+    }
+
     private void restartLeader(String yaml, int minute) {
         tracker = new CopyHistoryTracker((config, topic) -> config.topics().isIncluded(topic.name()));
         CatalogEntry entry = tracker.recordFilter(
@@ -112,7 +127,7 @@ class CopyHistoryTrackerTest {
     }
 
     private CopyHistory storeCopy(String name, int originId, int copyId, int partitionCount, int copyPartitionCount) {
-        OriginTopic origin = new OriginTopic("north", name, new Uuid(1, originId), partitionCount, Map.of());
+        OriginTopic origin = new OriginTopic("north", name, new Uuid(1, originId), partitionCount, originConfigs);
         CatalogEntry entry = tracker.addHistories(
                         new CatalogState(entries),
                         List.of(CatalogEntry.Copy.create(origin, new Uuid(0, copyId), copyPartitionCount, 1_000, true)),

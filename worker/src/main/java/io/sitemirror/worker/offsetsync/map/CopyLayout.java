@@ -1,7 +1,5 @@
-package io.sitemirror.worker.retention;
+package io.sitemirror.worker.offsetsync.map;
 
-import io.sitemirror.worker.offsetsync.map.OffsetMap;
-import io.sitemirror.worker.offsetsync.map.Segment;
 import io.sitemirror.worker.topic.AdoptedPrefix;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sections in copy order
  */
-record CopyLayout(List<Section> sections) {
+public record CopyLayout(List<Section> sections) {
     /**
      * A range of copy offsets.
      *
@@ -23,7 +21,7 @@ record CopyLayout(List<Section> sections) {
      * @param hasReplacedRecords whether it may have any others
      * @param hasHeaders whether its records have origin headers, with increasing offsets
      */
-    record Section(
+    public record Section(
             long startOffset,
             long endOffset,
             long originStartOffset,
@@ -32,7 +30,7 @@ record CopyLayout(List<Section> sections) {
             boolean hasHeaders) {}
 
     /** {@code originTopicId} is zero if the origin does not export the partition. */
-    static CopyLayout create(OffsetMap map, @Nullable AdoptedPrefix prefix, Uuid originTopicId) {
+    public static CopyLayout create(OffsetMap map, @Nullable AdoptedPrefix prefix, Uuid originTopicId) {
         List<Section> sections = new ArrayList<>();
         List<Segment> segments = map.segments();
         // The lowest offset from which a later segment has copied the current topic again.
@@ -80,8 +78,18 @@ record CopyLayout(List<Section> sections) {
         return new CopyLayout(List.copyOf(sections));
     }
 
+    /** Returns the section that has {@code copyOffset}, or null. */
+    public @Nullable Section findSection(long copyOffset) {
+        for (Section section : sections) {
+            if (section.startOffset() <= copyOffset && copyOffset < section.endOffset()) {
+                return section;
+            }
+        }
+        return null;
+    }
+
     /** Returns the copy offset from which on no record is replaced. */
-    long getReplacedEndOffset() {
+    public long getReplacedEndOffset() {
         return sections.stream()
                 .filter(Section::hasReplacedRecords)
                 .mapToLong(Section::endOffset)
@@ -90,7 +98,7 @@ record CopyLayout(List<Section> sections) {
     }
 
     /** Returns the origin offset at which the copy's last history starts, or {@link Long#MAX_VALUE} if that is replaced too. */
-    long getCurrentStartOffset() {
+    public long getCurrentStartOffset() {
         return sections.isEmpty() || sections.get(sections.size() - 1).hasReplacedRecords()
                 ? Long.MAX_VALUE
                 : sections.get(sections.size() - 1).originStartOffset();
