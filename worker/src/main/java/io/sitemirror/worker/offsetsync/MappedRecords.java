@@ -5,6 +5,9 @@ import java.util.List;
 
 /** What a copy's offset syncs show about which of its records were copied. */
 public interface MappedRecords {
+    /** Returns the copy offset below which a sink has read or appended every entry. */
+    long getCopyEndOffset();
+
     /** Returns true if {@code producerId} is known to have written copied records. */
     boolean hasSinkProducer(long producerId);
 

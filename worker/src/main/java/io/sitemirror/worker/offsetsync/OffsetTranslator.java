@@ -4,7 +4,6 @@ import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.history.HistoryEntry;
 import io.sitemirror.worker.history.HistoryPosition;
 import io.sitemirror.worker.history.OriginHistory;
-import io.sitemirror.worker.offsetsync.map.OffsetMap;
 import io.sitemirror.worker.proto.AdoptedRecord;
 import io.sitemirror.worker.proto.CopyEnd;
 import io.sitemirror.worker.proto.EndedEpoch;
@@ -227,9 +226,9 @@ public interface OffsetTranslator {
     /** Like {@link #findLogStart}, for the log end at {@code nanoTime} or later. */
     long findLogEnd(TopicPartition partition, long nanoTime);
 
-    /** Returns the stored offset map of {@code copy}, which is empty until it is loaded. */
-    default OffsetMap getStoredMap(TopicIdPartition copy) {
-        return OffsetMap.EMPTY;
+    /** Returns the stored offset map of {@code copy}, or null if it has none or that is not loaded. */
+    default @Nullable MappedRecords findStoredMap(TopicIdPartition copy) {
+        return null;
     }
 
     void setChangeListener(ChangeListener listener);

@@ -108,7 +108,7 @@ public final class CheckpointService implements AutoCloseable {
                     site, context, transport, membership, config, catalog, new MachineEngine.Factory());
             mirror.refillGate.setReleaseListener(onRefillReleased);
             mirror.server.setSourceInspector((target, response, listPositions) -> new ForeignRecordInspector(
-                            eventLoop, logs, context.offsets()::getStoredMap, problems, catalog.get(), target)
+                            eventLoop, logs, context.offsets()::findStoredMap, problems, catalog.get(), target)
                     .inspectGroups(response, listPositions));
             mirror.start();
             service.mirror = mirror;

@@ -9,7 +9,7 @@ import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.kafka.fetch.RecordIterator;
-import io.sitemirror.worker.offsetsync.map.OffsetMap;
+import io.sitemirror.worker.offsetsync.MappedRecords;
 import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.runtime.FaultBoundary;
 import io.sitemirror.worker.runtime.Scheduler;
@@ -25,6 +25,7 @@ import java.util.function.ObjLongConsumer;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicIdPartition;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds foreign records at the ends of copies, which a sink notices in an idle copy only every 10 s. A stored offset map
@@ -48,14 +49,14 @@ final class CopyTailProbe {
     private final Set<TopicIdPartition> undecided = new HashSet<>();
     private final Scheduler scheduler;
     private final LogReader logs;
-    private final Function<TopicIdPartition, OffsetMap> storedMaps;
+    private final Function<TopicIdPartition, @Nullable MappedRecords> storedMaps;
     private final Duration readDelay;
     private final ObjLongConsumer<TopicIdPartition> onForeignRecord;
 
     private CopyTailProbe(
             Scheduler scheduler,
             LogReader logs,
-            Function<TopicIdPartition, OffsetMap> storedMaps,
+            Function<TopicIdPartition, @Nullable MappedRecords> storedMaps,
             Set<TopicIdPartition> partitions,
             ObjLongConsumer<TopicIdPartition> onForeignRecord) {
         this.logs = new GuardedLogReader(logs, new FaultBoundary(scheduler, fault -> completeResult()));
@@ -70,7 +71,7 @@ final class CopyTailProbe {
     static CompletableFuture<Set<TopicIdPartition>> findForeignRecords(
             Scheduler scheduler,
             LogReader logs,
-            Function<TopicIdPartition, OffsetMap> storedMaps,
+            Function<TopicIdPartition, @Nullable MappedRecords> storedMaps,
             Map<TopicIdPartition, Long> startOffsets,
             ObjLongConsumer<TopicIdPartition> onForeignRecord) {
         if (startOffsets.isEmpty()) {
@@ -88,7 +89,8 @@ final class CopyTailProbe {
     }
 
     private void checkTail(TopicIdPartition partition, long startOffset, long endOffset, Duration delay) {
-        if (Math.max(startOffset, storedMaps.apply(partition).progress().copyEndOffset()) >= endOffset) {
+        MappedRecords map = storedMaps.apply(partition);
+        if (startOffset >= endOffset || (map != null && map.getCopyEndOffset() >= endOffset)) {
             finishPartition(partition);
         } else if (!delay.isZero()) {
             operations.add(
@@ -131,11 +133,11 @@ final class CopyTailProbe {
                 if (batch.isMarker()) {
                     continue;
                 }
-                OffsetMap map = storedMaps.apply(partition);
+                MappedRecords map = storedMaps.apply(partition);
                 if (lacksOriginHeader(batch)) {
                     foreignOffset = batch.lastOffset();
-                } else if (!map.segments().isEmpty()
-                        && batch.lastOffset() >= map.progress().copyEndOffset()
+                } else if (map != null
+                        && batch.lastOffset() >= map.getCopyEndOffset()
                         && !map.hasSinkProducer(batch.producerId())) {
                     // Only the sink can tell a forwarded header from the first batch of its new producer ID.
                     undecided.add(partition);

@@ -2,7 +2,7 @@ package io.sitemirror.worker.position;
 
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.worker.kafka.fetch.LogReader;
-import io.sitemirror.worker.offsetsync.map.OffsetMap;
+import io.sitemirror.worker.offsetsync.MappedRecords;
 import io.sitemirror.worker.proto.GroupSummary;
 import io.sitemirror.worker.proto.PositionsResponse;
 import io.sitemirror.worker.runtime.Scheduler;
@@ -24,12 +24,13 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.commons.lang3.StringUtils;
 import org.apache.kafka.common.TopicIdPartition;
+import org.jspecify.annotations.Nullable;
 
 /** Adds to a source's summaries the copies in which a move would leave another application's records unread. */
 final class ForeignRecordInspector {
     private final Scheduler scheduler;
     private final LogReader logs;
-    private final Function<TopicIdPartition, OffsetMap> storedMaps;
+    private final Function<TopicIdPartition, @Nullable MappedRecords> storedMaps;
     private final ProblemRegistry problems;
     private final TopicCatalog catalog;
     private final String target;
@@ -37,7 +38,7 @@ final class ForeignRecordInspector {
     ForeignRecordInspector(
             Scheduler scheduler,
             LogReader logs,
-            Function<TopicIdPartition, OffsetMap> storedMaps,
+            Function<TopicIdPartition, @Nullable MappedRecords> storedMaps,
             ProblemRegistry problems,
             TopicCatalog catalog,
             String target) {

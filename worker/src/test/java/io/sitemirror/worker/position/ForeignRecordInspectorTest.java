@@ -43,7 +43,7 @@ class ForeignRecordInspectorTest {
     private final GroupSummary.Builder group =
             GroupSummary.newBuilder().setSite("east").setGroup("billing").putMirroredTopics("orders", 1);
 
-    private OffsetMap storedMap = OffsetMap.EMPTY;
+    private OffsetMap storedMap;
 
     @Test
     void findsRecordsAtTheEndOfACopyBeforeItsSinkDoes() {

@@ -134,6 +134,11 @@ public record OffsetMap(
     }
 
     @Override
+    public long getCopyEndOffset() {
+        return progress.copyEndOffset();
+    }
+
+    @Override
     public boolean hasSinkProducer(long producerId) {
         LastRecord lastRecord = progress.lastRecord();
         return (lastRecord != null && lastRecord.producerId() == producerId) || sinkProducerIds.contains(producerId);

@@ -10,6 +10,7 @@ import io.sitemirror.worker.kafka.PartitionMaps;
 import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.offsetsync.ConvertedCommit;
 import io.sitemirror.worker.offsetsync.LocalPosition;
+import io.sitemirror.worker.offsetsync.MappedRecords;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.offsetsync.OriginGap;
 import io.sitemirror.worker.offsetsync.OriginHistories;
@@ -382,8 +383,9 @@ public final class SiteTranslator implements OffsetTranslator {
     }
 
     @Override
-    public OffsetMap getStoredMap(TopicIdPartition copy) {
-        return store.getIndex().getMap(CopyId.of(copy));
+    public @Nullable MappedRecords findStoredMap(TopicIdPartition copy) {
+        OffsetMap map = store.getIndex().getMap(CopyId.of(copy));
+        return map.segments().isEmpty() ? null : map;
     }
 
     @Override
