@@ -19,8 +19,7 @@ final class CopyLineage {
     private final TargetCopy target;
     private final OriginHistory localHistory;
 
-    /** Whether two IDs for the same start of a leader epoch count as different histories. */
-    private final boolean prefersRepeats;
+    
 
     /** The segments that have another record in place of the target's last one. */
     private final BitSet differingIndexes = new BitSet();
@@ -28,8 +27,7 @@ final class CopyLineage {
     /** The entries of both sites. */
     private final OriginHistory history;
 
-    CopyLineage(OffsetMap map, OriginHistory localHistory, TargetCopy target, boolean prefersRepeats) {
-        this.prefersRepeats = prefersRepeats;
+    CopyLineage(OffsetMap map, OriginHistory localHistory, TargetCopy target) {
         this.map = map;
         this.target = target;
         this.localHistory = localHistory;
@@ -131,7 +129,7 @@ final class CopyLineage {
 
     /** Unlike {@link OriginHistory#findCommonEnd}, this never decides by leader epochs. */
     private long findCommonEnd(int index, HistoryPosition position) {
-        return findCommonEnd(index, position, prefersRepeats);
+        return findCommonEnd(index, position, false);
     }
 
     private long findCommonEnd(int index, HistoryPosition position, boolean separatesEqualStarts) {

@@ -84,7 +84,7 @@ final class CopyMatcher {
         origin = request.origin();
         position = request.position();
         passedOffset = position.offset();
-        lineage = new CopyLineage(map, history, target, isTopicGone());
+        lineage = new CopyLineage(map, history, target);
         RecordFingerprint lastRecord = target.lastRecord();
         if (lastRecord == null) {
             followsPosition = true;
@@ -166,10 +166,10 @@ final class CopyMatcher {
         }
     }
 
-    /** Returns a probe for a segment of the target's topic that does not continue the target's last record, or null. */
+    /** Returns a probe for a segment that does not continue the target's last record, or null. */
     private @Nullable Probe createForkProbe(int index) {
         if (!hasTopic(index, position.topicId())) {
-            return null;
+            return isTopicGone() && !target.hasTopic(getStart(index).topicId()) ? createProbe(Purpose.RECORDS_IF_LATER, index, getStart(index)) : null;
         }
         long passedEnd = lineage.findPassedEnd(index);
         if (passedEnd == UNKNOWN_OFFSET) {
@@ -324,8 +324,11 @@ final class CopyMatcher {
      */
     private @Nullable Answer offerRecords(int index, OriginPosition start, Finding finding, boolean diverged) {
         RecordFingerprint next = finding.next();
-        OriginPosition end = map.getSegmentEnd(index);
-        boolean continues = continuesPosition(start, next);
+        if (next != null && origin.verdict() == Verdict.ACCEPTED && next.coordinates().offset() < getMinContinuationOffset()) {
+            // The origin has confirmed the target's records below that offset, whatever their IDs are.
+            return null;
+        }
+        OriginPosition end = map.getSegmentEnd(index); boolean continues = continuesPosition(start, next);
         OriginPosition from = continues ? position : start;
         long nextOffset = next == null ? end.offset() : next.coordinates().offset();
         Hole hole = nextOffset <= from.offset() ? Hole.NONE : finding.hole();

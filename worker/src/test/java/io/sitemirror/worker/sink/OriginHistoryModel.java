@@ -102,9 +102,10 @@ final class OriginHistoryModel {
         numbers.andNot(readCopy(site).excusedNumbers);
     }
 
-    /** Excuses {@code site} for the records that only {@code peer} holds, and returns whether there are any. */
-    boolean excuseRecords(ThreeSiteFixture.Site site, ThreeSiteFixture.Site peer) {
-        BitSet passed = getHeldNumbers(peer);
+    /** Excuses {@code site} for the records that the origin no longer has, and returns whether it lacks any. */
+    boolean excuseLostRecords(ThreeSiteFixture.Site site) {
+        BitSet passed = new BitSet();
+        passed.set(0, records.size());
         getCopiedNumbers(site).forEach(passed::clear);
         getOriginNumbers().forEach(passed::clear);
         readCopy(site).excusedNumbers.or(passed);

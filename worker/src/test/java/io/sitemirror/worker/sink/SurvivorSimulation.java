@@ -41,6 +41,7 @@ final class SurvivorSimulation implements AutoCloseable {
     private boolean hasLostTail;
     private boolean hasTrimmed;
     private boolean hasPassedUnasked;
+ private boolean lackedHistoryIds;
 
     SurvivorSimulation(Random random) {
         this.random = random;
@@ -59,6 +60,11 @@ final class SurvivorSimulation implements AutoCloseable {
     @Override
     public void close() {
         sites.close();
+    }
+
+    /** Returns whether a copy has missed a lost record of its peer because the origin assigned no history IDs. */
+    boolean hasLackedHistoryIds() {
+        return lackedHistoryIds;
     }
 
     void runEpisodes() {
@@ -264,13 +270,17 @@ final class SurvivorSimulation implements AutoCloseable {
         for (Site site : survivors) {
             for (OriginHistoryModel partition : partitions) {
                 hasPassedUnasked |= sites.network.areSitesConnected("north", site.name)
-                        && partition.excuseRecords(site, getPeer(site));
+                        && partition.excuseLostRecords(site);
             }
         }
     }
 
     private void waitForConvergence(boolean originServes) {
-        advanceUntilEqual(originServes);
+        if (!advanceUntilEqual(originServes) && !assignsHistoryIds && (hasCompacted || hasPassedUnasked)) {
+            // An origin of release 023d4171 leaves nothing that relates two copies without a common last record.
+            lackedHistoryIds = true;
+            survivors.forEach(site -> partitions.forEach(partition -> partition.excuseLostRecords(site)));
+        }
         checkCopies();
         assertThat(describeMissingRecords(originServes)).isEmpty();
     }

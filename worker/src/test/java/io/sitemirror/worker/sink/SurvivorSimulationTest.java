@@ -1,5 +1,6 @@
 package io.sitemirror.worker.sink;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sitemirror.worker.testing.Seeds;
@@ -11,12 +12,14 @@ import org.junit.jupiter.api.Test;
 class SurvivorSimulationTest {
     @Test
     void survivorsConvergeExactlyOnceAndInOrder() {
-        Seeds.runAll(200, seed -> {
+        AtomicInteger missedSeedCount = new AtomicInteger();
+ Seeds.runAll(200, seed -> {
             try (SurvivorSimulation simulation = new SurvivorSimulation(new Random(new Random(seed).nextLong()))) {
                 simulation.runEpisodes();
-            }
-        });
-    }
+ missedSeedCount.addAndGet(simulation.hasLackedHistoryIds() ? 1 : 0);
+ } });
+ System.out.printf("%s seeds missed P8 with an origin that assigns no history IDs%n", missedSeedCount);
+ }
 
     @Test
     void detectsSurvivorsThatDoNotAskEachOther() {
