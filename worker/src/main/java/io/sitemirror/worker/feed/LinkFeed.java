@@ -1,5 +1,7 @@
 package io.sitemirror.worker.feed;
 
+import io.sitemirror.worker.config.LinkConfig;
+import org.jspecify.annotations.Nullable;
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.config.MirrorConfig;
@@ -118,7 +120,17 @@ public final class LinkFeed implements OriginFeed, AutoCloseable {
         }
 
         @Override
-        public boolean isConnected(String otherSite) {
+        public @Nullable String findRelay(OriginPartition partition) {
+            for (LinkConfig link : config.get().links().values()) {
+                String relay = link.relay();
+                if (relay != null && link.site().equals(partition.site()) && link.peers().contains(site)) {
+                    return getPeers(partition).contains(relay) ? relay : null;
+                }
+            }
+            return null;
+        }
+
+        @Override public boolean isConnected(String otherSite) {
             return siteConnections.isConnected(otherSite);
         }
 

@@ -1,5 +1,6 @@
 package io.sitemirror.worker.feed;
 
+import org.jspecify.annotations.Nullable;
 import io.sitemirror.client.OriginPartition;
 import java.util.List;
 
@@ -7,6 +8,9 @@ import java.util.List;
 public interface PeerFeed {
     /** Returns the other sites to which the configuration copies {@code partition}. */
     List<String> getPeers(OriginPartition partition);
+
+    /** Returns the peer from which the configuration wants {@code partition} copied instead of its origin, or null. */
+    @Nullable String findRelay(OriginPartition partition);
 
     /** Returns whether a worker of {@code site} is connected. */
     boolean isConnected(String site);

@@ -374,7 +374,7 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
                                 CopyRequests.getMap(recorder),
                                 queue.getKnownHistory(),
                                 queue.hasCaughtUp() ? queue.getCaughtUpNanos() : Long.MIN_VALUE,
-                                queue.findQueuedEnd()));
+                                queue.findQueuedEnd(), isActive() && !queue.isSubscribedToPeer() && !isBlocked() && context.peers().isConnected(queue.getOrigin().site())));
         onIdle(fence.end().offset(), fence.end().leaderEpoch());
     }
 
@@ -609,8 +609,7 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
         } else {
             state = State.IDLE;
             if (isEnabled()
-                    && !appendScheduler.isCopyingDeferred()
-                    && tombstones.maySubscribe(queue, this::createSearchScope, copyEndOffset, this::continueIfIdle)) {
+                    && !appendScheduler.isCopyingDeferred() && !upstreams.usesRelay() && tombstones.maySubscribe(queue, this::createSearchScope, copyEndOffset, this::continueIfIdle)) {
                 queue.subscribe(
                         feed,
                         settings.topic().origin().topicId(),

@@ -25,7 +25,7 @@ final class PeerSearch {
     interface Listener {
         /** The search is over, and {@code query} is the stream's. Returns the receiver of its further events, or null to cancel it. */
         @Nullable
-        CopyListener onFound(Query query, FeedSubscription subscription, CopyStart start);
+        CopyListener onFound(Query query, CopySubscription subscription, CopyStart start);
 
         /** {@code end} is null if the peer was unreachable or did not answer. */
         void onNoRecords(Query query, CopyListener.@Nullable End end);
@@ -74,8 +74,12 @@ final class PeerSearch {
         return attempt != null;
     }
 
-    void cancel() {
-        if (attempt != null) {
+    /** See {@link CopySubscription#getUnavailableNanos}. */
+    long getUnavailableNanos() {
+        return attempt == null ? 0 : attempt.subscription.getUnavailableNanos();
+    }
+
+    void cancel() { if (attempt != null) {
             attempt.subscription.cancel();
             attempt = null;
         }

@@ -1,5 +1,6 @@
 package io.sitemirror.worker.sink;
 
+import io.sitemirror.worker.feed.CopySubscription;
 import static java.util.Objects.requireNonNull;
 
 import io.sitemirror.client.OriginPartition;
@@ -43,6 +44,11 @@ final class UpstreamSelector implements PeerSearch.Listener {
     /** One of several peers is followed for this long, because another one may have more records by then. */
     private static final long ROTATION_INTERVAL_NANOS = Duration.ofSeconds(15).toNanos();
 
+    /** A relay that cannot serve for this long is bypassed, for {@link #RELAY_RETRY_INTERVAL_NANOS}. */
+    private static final long RELAY_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
+
+    private static final long RELAY_RETRY_INTERVAL_NANOS = Duration.ofSeconds(30).toNanos();
+
     private static final long MAX_CURRENT_LAG_NANOS = Duration.ofSeconds(1).toNanos();
     private static final long MIN_IDLE_NANOS = Duration.ofSeconds(2).toNanos();
 
@@ -70,6 +76,11 @@ final class UpstreamSelector implements PeerSearch.Listener {
     /** Whether the search, or the stream that it found, follows a peer until the origin returns. */
     private boolean following;
 
+    /** Whether the search or stream is that of a relay, while the origin is connected too. */
+    private boolean relayed;
+
+    private @Nullable CopySubscription stream;
+    private long nextRelayNanos;
     private boolean hasSeveralPeers;
 
     /** The copy has lagged, and no peer has been asked since then whether it got further than the origin's log now ends. */
@@ -100,6 +111,7 @@ final class UpstreamSelector implements PeerSearch.Listener {
         this.recorder = recorder;
         this.guard = guard;
         this.onChange = onChange;
+ nextRelayNanos = context.scheduler().getNanoTime();
         nextSearchNanos = context.scheduler().getNanoTime();
     }
 
@@ -133,7 +145,7 @@ final class UpstreamSelector implements PeerSearch.Listener {
             return context.peers().getPeers(queue.getOrigin()).isEmpty();
         }
         if (!gap.equals(heldGap)) {
-            startSearch(createRequest(gap), false);
+            startSearch(createRequest(gap), null);
             heldGap = gap;
         }
         return !isHoldingGap();
@@ -151,16 +163,53 @@ final class UpstreamSelector implements PeerSearch.Listener {
         return heldGap != null;
     }
 
+    /** Returns whether the partition is copied from a link's relay, and has no subscription at its connected origin. */
+    boolean usesRelay() {
+        return findRelay() != null;
+    }
+
+    private @Nullable String findRelay() {
+        String relay = context.peers().findRelay(queue.getOrigin());
+        return relay != null
+                        && context.scheduler().getNanoTime() - nextRelayNanos >= 0
+                        && queue.getCopiedPosition() != null
+                        && settings.get().isEnabled(getIndex())
+                        && context.peers().isConnected(relay)
+                        && context.peers().isConnected(queue.getOrigin().site())
+                ? relay
+                : null;
+    }
+
+    private void bypassRelay() {
+        nextRelayNanos = context.scheduler().getNanoTime() + RELAY_RETRY_INTERVAL_NANOS;
+    }
+
+    /** Leaves a relay that does not serve, and the origin once the relay may serve again. */
+    private void updateRelay() {
+        long unavailableNanos = search != null ? search.getUnavailableNanos() : 0;
+        if (stream != null && queue.isSubscribedToPeer()) {
+            unavailableNanos = stream.getUnavailableNanos();
+        }
+        if (relayed && unavailableNanos >= RELAY_TIMEOUT_NANOS) {
+            bypassRelay();
+        }
+        if (!usesRelay()) {
+            relayed = false;
+        } else if (!queue.isSubscribedToPeer() && heldGap == null) {
+            queue.unsubscribe();
+        }
+    }
+
     /** Ends the following of a peer once the origin serves the partition again, or once another peer has its turn. */
     void returnToConnectedOrigin() {
         if (context.scheduler().getNanoTime() - queue.getCaughtUpNanos() > MAX_CURRENT_LAG_NANOS) {
             tailUnchecked = true;
             idleSinceNanos = context.scheduler().getNanoTime();
         }
-        boolean originServes = settings.get().isEnabled(getIndex())
+        updateRelay();
+ boolean originServes = settings.get().isEnabled(getIndex())
                 && context.peers().isConnected(queue.getOrigin().site());
-        if (following
-                && (originServes
+        if (following && !relayed && (originServes
                         || (hasSeveralPeers
                                 && context.scheduler().getNanoTime() - searchNanos > ROTATION_INTERVAL_NANOS))) {
             following = false;
@@ -184,26 +233,27 @@ final class UpstreamSelector implements PeerSearch.Listener {
         }
         OriginPartition origin = queue.getOrigin();
         boolean exported = settings.get().isEnabled(getIndex());
-        if (exported && context.peers().isConnected(origin.site())) {
+        String relay = findRelay();
+        if (relay != null) {
+            startSearch(createRequest(Verdict.NONE, null, null), relay);
+            relayed = true;
+        } else if (exported && context.peers().isConnected(origin.site())) {
             retryImmediately();
             boolean stalled = queue.takeOriginStall();
             if (stalled || isTailCheckDue()) {
-                startSearch(createRequest(stalled ? Verdict.NONE : Verdict.ACCEPTED, null, null), false);
+                startSearch(createRequest(stalled ? Verdict.NONE : Verdict.ACCEPTED, null, null), null);
                 checksTail = !stalled;
             }
         } else if (context.scheduler().getNanoTime() - nextSearchNanos >= 0
                 && context.peers().getPeers(origin).stream()
                         .anyMatch(peer -> context.peers().isConnected(peer)
                                 && (!exported || context.peers().isUnreachable(origin.site(), peer)))) {
-            startSearch(createRequest(exported ? Verdict.NONE : Verdict.GONE, null, null), exported);
+            startSearch(createRequest(exported ? Verdict.NONE : Verdict.GONE, null, null), exported ? findLastConnectedPeer() : null);
         }
-        if (search != null && !search.advance()) {
-            finishSearch();
-        }
-    }
+        if (search != null && !search.advance()) { finishSearch(); } }
 
     @Override
-    public @Nullable CopyListener onFound(PeerSearch.Query query, FeedSubscription subscription, CopyStart start) {
+    public @Nullable CopyListener onFound(PeerSearch.Query query, CopySubscription subscription, CopyStart start) {
         boolean current = Objects.equals(searchPosition, queue.getCopiedPosition())
                 && (heldGap != null || (queue.isEmpty() && queue.getUnresolvedDivergence() == null));
         search = null;
@@ -211,7 +261,8 @@ final class UpstreamSelector implements PeerSearch.Listener {
         if (!current) {
             return null;
         }
-        longerCopySite = query.request().follow() ? null : query.peer();
+        stream = subscription;
+ longerCopySite = query.request().follow() ? null : query.peer();
         queue.continueFromPeer(subscription, settings.get().topic().origin().topicId(), start);
         return new PeerStream(query.peer(), start.lossEnd());
     }
@@ -309,7 +360,12 @@ final class UpstreamSelector implements PeerSearch.Listener {
                 position, target, origin, target.lastRecord() == null || !queue.mayMissTombstones(), true, false);
     }
 
-    private void startSearch(@Nullable CopyRequest request, boolean follow) {
+    private @Nullable String findLastConnectedPeer() {
+        return context.peers().getPeers(queue.getOrigin()).stream().filter(context.peers()::isConnected).reduce((first, second) -> second).orElse(null);
+    }
+
+    /** The stream of {@code followedPeer}, which is asked last, continues when its copy grows. */
+    private void startSearch(@Nullable CopyRequest request, @Nullable String followedPeer) {
         reset();
         OriginPartition origin = queue.getOrigin();
         List<String> peers = context.peers().getPeers(origin);
@@ -318,12 +374,7 @@ final class UpstreamSelector implements PeerSearch.Listener {
             if (peers.size() > 1) {
                 peers.forEach(peer -> queries.add(new PeerSearch.Query(peer, request.withoutGap())));
             }
-            String followedPeer = follow
-                    ? peers.stream()
-                            .filter(context.peers()::isConnected)
-                            .reduce((first, second) -> second)
-                            .orElse(null)
-                    : null;
+            
             peers.stream()
                     .filter(peer -> !peer.equals(followedPeer))
                     .forEach(peer -> queries.add(new PeerSearch.Query(peer, request)));
@@ -331,7 +382,8 @@ final class UpstreamSelector implements PeerSearch.Listener {
                 queries.add(new PeerSearch.Query(followedPeer, request.withFollow()));
             }
         }
-        following = follow;
+        following = followedPeer != null;
+ relayed = false;
         checksTail = false;
         hasSeveralPeers = peers.size() > 1;
         searchPosition = queue.getCopiedPosition();
@@ -354,6 +406,9 @@ final class UpstreamSelector implements PeerSearch.Listener {
     }
 
     private void delayNextSearch() {
+ if (relayed) {
+ bypassRelay();
+ }
         nextSearchNanos = context.scheduler().getNanoTime() + retryIntervalNanos;
         retryIntervalNanos = Math.min(
                 2 * retryIntervalNanos,
@@ -391,7 +446,7 @@ final class UpstreamSelector implements PeerSearch.Listener {
         @Override
         public void onBlock(RecordBlock block) {
             hasBlocks = true;
-            longerCopySite = block.endOffset() > block.nextPosition().offset() ? peer : null;
+            longerCopySite = !relayed && block.endOffset() > block.nextPosition().offset() ? peer : null;
             queue.onBlock(block);
         }
 

@@ -42,8 +42,8 @@ final class CopyReader implements LogCursor, LogListener {
         /** See {@link CopyListener#onHistory}. */
         void onCopyHistory(OriginHistory history, long segmentHistoryId);
 
-        /** The search for the target's position has read further batches. */
-        void onCopySearched();
+        /** The search has read further batches, or a following stream waits only for the origin. */
+ void onCopyActive();
 
         void onChunk(LogChunk chunk);
 
@@ -160,7 +160,10 @@ final class CopyReader implements LogCursor, LogListener {
             awaitedEndOffset = findAwaitedEndOffset(newState.queuedEnd());
         }
         state = newState;
-        if (!found && matchedState != null && !hasSameSegments(matchedState.map(), newState.map())) {
+ if (request.follow() && newState.servedByOrigin()) {
+ listener.onCopyActive();
+ }
+ if (!found && matchedState != null && !hasSameSegments(matchedState.map(), newState.map())) {
             restartSearch();
         }
         if (scan != null && !scan.updateMap(newState.map())) {
@@ -287,7 +290,7 @@ final class CopyReader implements LogCursor, LogListener {
         long previousOffset = current.getNextCopyOffset();
         boolean atEnd = scanBatches(current, current::locateInBatch);
         if (current.getNextCopyOffset() > previousOffset) {
-            listener.onCopySearched();
+            listener.onCopyActive();
         }
         if (current.getStatus() == CopyScan.Status.REFUSED) {
             requireNonNull(matcher).refuse();

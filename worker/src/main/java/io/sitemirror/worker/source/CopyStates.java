@@ -23,12 +23,13 @@ public final class CopyStates {
      * @param caughtUpNanos the copy held everything that was readable at the origin at this time, or {@link
      *     Long#MIN_VALUE}
      * @param queuedEnd the position after the records that the writer is about to append to the last segment, or null
+     * @param servedByOrigin whether the writer appends what the origin sends
      */
-    public record State(
+ public record State(
             OffsetMap map,
             OriginHistory history,
             long caughtUpNanos,
-            @Nullable OriginPosition queuedEnd) {}
+            @Nullable OriginPosition queuedEnd, boolean servedByOrigin) {}
 
     private final Map<TopicIdPartition, Supplier<State>> writers = new HashMap<>();
     private final Map<TopicIdPartition, List<Consumer<State>>> watchers = new HashMap<>();

@@ -260,7 +260,7 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
     boolean takeStallReport(long nowNanos) {
         if (!(state == State.NOT_EXPORTED
                         || state == State.OPENING
-                        || (state == State.FETCHING && (copyRequest == null || !copyRequest.follow())))
+                        || state == State.FETCHING)
                 || nowNanos - FeedProtocol.STALL_INTERVAL_NANOS
                         < Math.max(activityNanos, cursor == null ? Long.MIN_VALUE : cursor.getCaughtUpNanos())) {
             return false;
@@ -383,7 +383,7 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
     }
 
     @Override
-    public void onCopySearched() {
+    public void onCopyActive() {
         activityNanos = context.scheduler().getNanoTime();
     }
 

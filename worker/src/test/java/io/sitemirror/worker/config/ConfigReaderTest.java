@@ -36,7 +36,7 @@ class ConfigReaderTest {
         assertThat(config.sites().keySet()).containsExactly("north", "east", "harbor");
         assertThat(config.getSite("east").workers()).containsExactly(new HostPort("mirror.east.example", 7400));
         assertThat(config.links().values())
-                .containsExactly(new LinkConfig("harbor", List.of("north", "east"), new BitRate(400_000_000)));
+                .containsExactly(new LinkConfig("harbor", List.of("north", "east"), new BitRate(400_000_000), null));
         assertThat(config.tls().certificate()).isEqualTo(directory.resolve("north.pem"));
         assertThat(config.topics().isIncluded("orders")).isTrue();
         assertThat(config.topics().getRule("orders")).isEqualTo(TopicRule.DEFAULT);

@@ -15,7 +15,11 @@ final class NoPeers implements PeerFeed {
     }
 
     @Override
-    public boolean isConnected(String site) {
+ public String findRelay(OriginPartition partition) {
+ return null;
+ }
+
+ @Override public boolean isConnected(String site) {
         return true;
     }
 

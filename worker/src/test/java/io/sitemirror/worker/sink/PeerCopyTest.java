@@ -101,6 +101,25 @@ class PeerCopyTest {
     }
 
     @Test
+    void copiesThroughALinksRelayWhileThatIsServedByTheOrigin() {
+        sites.harbor.config.set(TestConfigs.createThreeSites("links: {uplink: {site: north, peers: [east, harbor], budget: 1Gbit, relay: east}}"));
+        sites.advanceMillis(20_000);
+        sites.network.setDelay("north", "east", Duration.ofMillis(500));
+        partition.appendRecords(1);
+        sites.advanceMillis(400);
+        assertHarborHas(5);
+        sites.advanceMillis(400);
+        assertHarborHas(6);
+
+        sites.cut(sites.north, sites.east);
+        partition.appendRecords(1);
+        sites.advanceMillis(10_000);
+
+        assertHarborHas(7);
+        assertThat(partition.getCopiedNumbers(sites.east)).hasSize(7);
+    }
+
+    @Test
     void returnsToTheOriginAsSoonAsItIsConnected() {
         sites.cut(sites.north, sites.harbor);
         sites.advanceMillis(10_000);

@@ -1,5 +1,6 @@
 package io.sitemirror.worker.sink;
 
+import io.sitemirror.worker.testing.TestConfigs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.worker.sink.ThreeSiteFixture.Site;
@@ -53,6 +54,10 @@ final class SurvivorSimulation implements AutoCloseable {
         partitions = IntStream.range(0, PARTITION_COUNT)
                 .mapToObj(index -> new OriginHistoryModel(sites, index))
                 .toList();
+        if (new Random(sites.north.getLog(0).getTopicId().hashCode()).nextInt(8) == 0) {
+            trace("east is the relay");
+            sites.harbor.config.set(TestConfigs.createThreeSites("links: {uplink: {site: north, peers: [east, harbor], budget: 1Gbit, relay: east}}"));
+        }
         sites.network.setRate("east", "harbor", 2_000L << random.nextInt(8));
         sites.network.setRate("harbor", "east", 2_000L << random.nextInt(8));
     }
