@@ -103,16 +103,20 @@ final class CopyHistories {
         return divergence;
     }
 
-    /** Returns whether the segment of the copy's last record has an ID for {@code position} that the origin's chain lacks. */
-    boolean hasLostId(OriginPosition position, PartitionRecorder recorder) {
-        if (!(recorder.getMap() instanceof OffsetMap map) || history.chain().isEmpty()) {
+    /**
+     * Returns whether the origin may have other records before {@code position} than the copy: its chain lacks their ID,
+     * or they have none and the copy has just returned to that position.
+     */
+    boolean mayHaveOtherHistory(OriginPosition position, PartitionRecorder recorder) {
+        if (!(recorder.getMap() instanceof OffsetMap map)) {
             return false;
         }
         int index = map.findSegmentIndex(map.getRecordsEndOffset() - 1);
-        long id = index < 0
-                ? HistoryEntry.NO_ID
-                : map.identifyPosition(history, index, position).historyId();
-        return id != HistoryEntry.NO_ID && history.chain().stream().noneMatch(entry -> entry.id() == id);
+        long id = index < 0 ? HistoryEntry.NO_ID : map.identifyPosition(history, index, position).historyId();
+        if (id == HistoryEntry.NO_ID || history.chain().isEmpty()) {
+            return index >= 0 && index < map.segments().size() - 1 && map.getSegmentEnd(index).topicId().equals(position.topicId());
+        }
+        return history.chain().stream().noneMatch(entry -> entry.id() == id);
     }
 
     /** Must precede each block, which starts at {@code position}. */

@@ -212,8 +212,8 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
     }
 
     @Override
-    public boolean hasLostHistoryId(OriginPosition end, PartitionRecorder recorder) {
-        return histories.hasLostId(end, recorder);
+    public boolean mayHaveOtherHistory(OriginPosition end, PartitionRecorder recorder) {
+        return histories.mayHaveOtherHistory(end, recorder);
     }
 
     @Override

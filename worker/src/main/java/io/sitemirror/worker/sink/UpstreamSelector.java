@@ -314,8 +314,7 @@ final class UpstreamSelector implements PeerSearch.Listener {
 
     private @Nullable CopyRequest createRequest(Gap gap) {
         Divergence divergence = gap.divergence();
-        OriginPosition start = gap.start();
-        OriginPosition position = gap.position();
+        
         if (divergence != null) {
             return createRequest(
                     divergence.provesLoss(settings.get().topic().origin().isCompacted())
@@ -324,8 +323,8 @@ final class UpstreamSelector implements PeerSearch.Listener {
                     null,
                     null);
         }
-        boolean accepted = position != null && (start == null || start.topicId().equals(position.topicId()));
-        return createRequest(accepted ? Verdict.ACCEPTED : Verdict.NONE, start, gap.successor());
+        // An origin that has deleted the position cannot validate it.
+ return createRequest(gap.start() == null ? Verdict.ACCEPTED : Verdict.NONE, gap.start(), gap.successor());
     }
 
     /** Returns null if the partition has no peer, or no peer could tell which records the copy needs. */

@@ -59,8 +59,12 @@ final class CopyLineage {
                 && (entryIndex == chain.size() - 1 || chain.get(entryIndex + 1).startOffset() >= position.offset());
     }
 
-    boolean lacksPosition(int index, HistoryPosition position) {
-        return findCommonEnd(index, position) != UNKNOWN_OFFSET && !hasPosition(index, position);
+    boolean isComparable(int index, HistoryPosition position) {
+ return findCommonEnd(index, position) != UNKNOWN_OFFSET;
+ }
+
+ boolean lacksPosition(int index, HistoryPosition position) {
+        return isComparable(index, position) && !hasPosition(index, position);
     }
 
     /** Returns the offset up to which the target has passed the segment's history, or {@link OriginHistory#UNKNOWN_OFFSET}. */
@@ -78,6 +82,12 @@ final class CopyLineage {
                 map.segments().get(index).historyId(), map.getSegmentEnd(index).topicId(), offset);
     }
 
+    /** Returns whether the origin's chain, as the target knows it, lacks the segment's end. */
+    boolean isLost(int index) {
+        long id = identifyEnd(index).historyId();
+        return id != NO_ID && target.history().chain().stream().noneMatch(entry -> entry.id() == id);
+    }
+
     /** Returns whether the segment has records that the origin replaced by {@code successor} or earlier. */
     boolean isReplacedBy(int index, OriginState.Successor successor) {
         HistoryEntry entry =
@@ -88,9 +98,9 @@ final class CopyLineage {
                         index,
                         new HistoryPosition(entry.topicId(), entry.leaderEpoch(), Long.MAX_VALUE, entry.id()),
                         true);
-        return commonEnd != UNKNOWN_OFFSET
-                && commonEnd <= successor.offset()
-                && commonEnd < map.getSegmentEnd(index).offset();
+        return commonEnd == UNKNOWN_OFFSET
+                ? entry != null && isLost(index)
+                : commonEnd <= successor.offset() && commonEnd < map.getSegmentEnd(index).offset();
     }
 
     /**

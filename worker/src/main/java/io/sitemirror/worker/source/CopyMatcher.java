@@ -172,7 +172,12 @@ final class CopyMatcher {
             return isTopicGone() && !target.hasTopic(getStart(index).topicId()) ? createProbe(Purpose.RECORDS_IF_LATER, index, getStart(index)) : null;
         }
         long passedEnd = lineage.findPassedEnd(index);
-        if (passedEnd == UNKNOWN_OFFSET) {
+        HistoryPosition recordEnd = requireNonNull(target.getLastRecordEnd());
+        if (!lineage.isComparable(index, recordEnd)) {
+            if (index > 0 && hasTopic(index - 1, position.topicId()) && lineage.hasPosition(index - 1, recordEnd) && map.getSegmentEnd(index - 1).offset() <= recordEnd.offset()) {
+                // The target has the history from which the segment parts.
+                return createProbe(Purpose.RECORDS_IF_LATER, index, getStart(index));
+            }
             if (!target.segmentHasRecord() && getStart(index).offset() == position.offset() && !isTopicGone()) {
                 return new Probe(Purpose.RECORDS_BY_EPOCHS, index, position);
             }
@@ -181,7 +186,7 @@ final class CopyMatcher {
                     : null;
         }
         boolean follows = lineage.compareWithLastRecord(index) > 0
-                || (target.segmentHasRecord() && lineage.hasPosition(index, requireNonNull(target.getLastRecordEnd())));
+                || (target.segmentHasRecord() && lineage.hasPosition(index, recordEnd));
         if (passedEnd >= map.getSegmentEnd(index).offset() || !(follows || isPositionLost())) {
             return null;
         }
@@ -219,6 +224,10 @@ final class CopyMatcher {
         if (origin.verdict() == Verdict.ACCEPTED
                 && (!sameTopic || (target.segmentHasRecord() && start.offset() < getMinContinuationOffset()))) {
             // The origin still has the target's last record, so the segment has not replaced that.
+            return null;
+        }
+        if (origin.verdict() == Verdict.DIVERGED && compacted && isLast(index) && !lineage.isLost(index)) {
+            // Compaction may have kept this site from verifying that start. The target can ask the origin itself.
             return null;
         }
         return new Probe(purpose, index, start);

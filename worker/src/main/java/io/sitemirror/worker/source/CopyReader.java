@@ -188,9 +188,11 @@ final class CopyReader implements LogCursor, LogListener {
      */
     private long findAwaitedEndOffset(@Nullable OriginPosition queuedEnd) {
         OriginState.Successor successor = request.origin().successor();
-        return queuedEnd != null
-                        && queuedEnd.topicId().equals(request.position().topicId())
-                        && queuedEnd.offset() > request.position().offset()
+        OriginPosition originStart = request.origin().start();
+        if (queuedEnd != null && !queuedEnd.topicId().equals(request.position().topicId())) {
+            return originStart != null && !originStart.topicId().equals(queuedEnd.topicId()) ? queuedEnd.offset() : -1;
+        }
+        return queuedEnd != null && queuedEnd.offset() > request.position().offset()
                         && (successor == null || queuedEnd.leaderEpoch() < successor.leaderEpoch())
                 ? queuedEnd.offset()
                 : -1;

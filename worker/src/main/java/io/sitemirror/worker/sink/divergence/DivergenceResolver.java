@@ -26,8 +26,8 @@ public final class DivergenceResolver implements Cancellable {
         @Nullable
         RecordFingerprint getLastRecord();
 
-        /** Returns whether the copy's records before {@code position} have a history ID that the origin's chain lacks. */
-        boolean hasLostHistoryId(OriginPosition position, PartitionRecorder recorder);
+        /** Returns whether a restore of the origin is evident, and may reach below {@code position}. */
+ boolean mayHaveOtherHistory(OriginPosition position, PartitionRecorder recorder);
 
         /** Continues at the same position, which later subscriptions validate by {@code record}. */
         void acceptLastRecord(OtherLastRecord record, boolean verified);
@@ -121,7 +121,7 @@ public final class DivergenceResolver implements Cancellable {
                 || other.getOffset() < scope.recorder().getStreamStartOffset();
         // After a restore, a record that cannot be compared is copied again.
         if (verified
-                || (mayHaveBeenRemoved(other, copied) && !subscriber.hasLostHistoryId(position, scope.recorder()))) {
+                || (mayHaveBeenRemoved(other, copied) && !subscriber.mayHaveOtherHistory(position, scope.recorder()))) {
             beforeResolution.run();
             subscriber.acceptLastRecord(other, verified);
         } else {
