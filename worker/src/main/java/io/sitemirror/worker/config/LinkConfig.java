@@ -1,7 +1,7 @@
 package io.sitemirror.worker.config;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A budget per direction, owned by {@code site} and shared by all traffic between it and its {@code peers}. */
 public record LinkConfig(
@@ -19,10 +19,12 @@ public record LinkConfig(
         // Halves the outbound bytes of a link with two peers, but adds the relay's append and its failures to the other
         // peer's lag. Set it where outbound traffic is the limit or is billed. See journal/link-relay.md.
         @Setting(
-                description = "One of `peers`. The other peers copy the records of `site` from it, so that they [cross the link once](peer-copies.md#cross-a-link-once).",
+                description =
+                        "One of `peers`. The other peers copy the records of `site` from it, so that they [cross the link once](peer-copies.md#cross-a-link-once).",
                 siteReference = true,
                 defaultValue = "null")
-        @Nullable String relay) {
+        @Nullable
+        String relay) {
     private static final BitRate MIN_BUDGET = new BitRate(1_000_000);
 
     public LinkConfig {

@@ -1,9 +1,8 @@
 package io.sitemirror.worker.feed;
 
-import io.sitemirror.worker.config.LinkConfig;
-import org.jspecify.annotations.Nullable;
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.config.LinkConfig;
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.config.StartPosition;
 import io.sitemirror.worker.coordination.SiteAssignment;
@@ -19,6 +18,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
 
 /** Routes each subscription to the origin worker that serves its shard, and moves it when that worker changes. */
 public final class LinkFeed implements OriginFeed, AutoCloseable {
@@ -123,14 +123,17 @@ public final class LinkFeed implements OriginFeed, AutoCloseable {
         public @Nullable String findRelay(OriginPartition partition) {
             for (LinkConfig link : config.get().links().values()) {
                 String relay = link.relay();
-                if (relay != null && link.site().equals(partition.site()) && link.peers().contains(site)) {
+                if (relay != null
+                        && link.site().equals(partition.site())
+                        && link.peers().contains(site)) {
                     return getPeers(partition).contains(relay) ? relay : null;
                 }
             }
             return null;
         }
 
-        @Override public boolean isConnected(String otherSite) {
+        @Override
+        public boolean isConnected(String otherSite) {
             return siteConnections.isConnected(otherSite);
         }
 

@@ -1,8 +1,8 @@
 package io.sitemirror.worker.feed;
 
-import org.jspecify.annotations.Nullable;
 import io.sitemirror.client.OriginPartition;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A target's access to the copies at its peers, the other targets of an origin. Confined to one scheduler. */
 public interface PeerFeed {
@@ -10,7 +10,8 @@ public interface PeerFeed {
     List<String> getPeers(OriginPartition partition);
 
     /** Returns the peer from which the configuration wants {@code partition} copied instead of its origin, or null. */
-    @Nullable String findRelay(OriginPartition partition);
+    @Nullable
+    String findRelay(OriginPartition partition);
 
     /** Returns whether a worker of {@code site} is connected. */
     boolean isConnected(String site);

@@ -112,9 +112,13 @@ final class CopyHistories {
             return false;
         }
         int index = map.findSegmentIndex(map.getRecordsEndOffset() - 1);
-        long id = index < 0 ? HistoryEntry.NO_ID : map.identifyPosition(history, index, position).historyId();
+        long id = index < 0
+                ? HistoryEntry.NO_ID
+                : map.identifyPosition(history, index, position).historyId();
         if (id == HistoryEntry.NO_ID || history.chain().isEmpty()) {
-            return index >= 0 && index < map.segments().size() - 1 && map.getSegmentEnd(index).topicId().equals(position.topicId());
+            return index >= 0
+                    && index < map.segments().size() - 1
+                    && map.getSegmentEnd(index).topicId().equals(position.topicId());
         }
         return history.chain().stream().noneMatch(entry -> entry.id() == id);
     }

@@ -374,7 +374,12 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
                                 CopyRequests.getMap(recorder),
                                 queue.getKnownHistory(),
                                 queue.hasCaughtUp() ? queue.getCaughtUpNanos() : Long.MIN_VALUE,
-                                queue.findQueuedEnd(), isActive() && !queue.isSubscribedToPeer() && !isBlocked() && context.peers().isConnected(queue.getOrigin().site())));
+                                queue.findQueuedEnd(),
+                                isActive()
+                                        && !queue.isSubscribedToPeer()
+                                        && !isBlocked()
+                                        && context.peers()
+                                                .isConnected(queue.getOrigin().site())));
         onIdle(fence.end().offset(), fence.end().leaderEpoch());
     }
 
@@ -609,7 +614,9 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
         } else {
             state = State.IDLE;
             if (isEnabled()
-                    && !appendScheduler.isCopyingDeferred() && !upstreams.usesRelay() && tombstones.maySubscribe(queue, this::createSearchScope, copyEndOffset, this::continueIfIdle)) {
+                    && !appendScheduler.isCopyingDeferred()
+                    && !upstreams.usesRelay()
+                    && tombstones.maySubscribe(queue, this::createSearchScope, copyEndOffset, this::continueIfIdle)) {
                 queue.subscribe(
                         feed,
                         settings.topic().origin().topicId(),

@@ -7,7 +7,6 @@ import io.sitemirror.worker.feed.CopyListener;
 import io.sitemirror.worker.feed.CopyRequest;
 import io.sitemirror.worker.feed.CopyStart;
 import io.sitemirror.worker.feed.CopySubscription;
-import io.sitemirror.worker.feed.FeedSubscription;
 import io.sitemirror.worker.feed.PeerFeed;
 import io.sitemirror.worker.feed.RecordBlock;
 import io.sitemirror.worker.history.OriginHistory;
@@ -79,7 +78,8 @@ final class PeerSearch {
         return attempt == null ? 0 : attempt.subscription.getUnavailableNanos();
     }
 
-    void cancel() { if (attempt != null) {
+    void cancel() {
+        if (attempt != null) {
             attempt.subscription.cancel();
             attempt = null;
         }

@@ -1,6 +1,5 @@
 package io.sitemirror.worker.sink;
 
-import io.sitemirror.worker.feed.CopySubscription;
 import static java.util.Objects.requireNonNull;
 
 import io.sitemirror.client.OriginPartition;
@@ -9,7 +8,7 @@ import io.sitemirror.worker.config.StartPosition;
 import io.sitemirror.worker.feed.CopyListener;
 import io.sitemirror.worker.feed.CopyRequest;
 import io.sitemirror.worker.feed.CopyStart;
-import io.sitemirror.worker.feed.FeedSubscription;
+import io.sitemirror.worker.feed.CopySubscription;
 import io.sitemirror.worker.feed.OriginState;
 import io.sitemirror.worker.feed.OriginState.Verdict;
 import io.sitemirror.worker.feed.RecordBlock;
@@ -47,7 +46,8 @@ final class UpstreamSelector implements PeerSearch.Listener {
     /** A relay that cannot serve for this long is bypassed, for {@link #RELAY_RETRY_INTERVAL_NANOS}. */
     private static final long RELAY_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
 
-    private static final long RELAY_RETRY_INTERVAL_NANOS = Duration.ofSeconds(30).toNanos();
+    private static final long RELAY_RETRY_INTERVAL_NANOS =
+            Duration.ofSeconds(30).toNanos();
 
     private static final long MAX_CURRENT_LAG_NANOS = Duration.ofSeconds(1).toNanos();
     private static final long MIN_IDLE_NANOS = Duration.ofSeconds(2).toNanos();
@@ -111,7 +111,7 @@ final class UpstreamSelector implements PeerSearch.Listener {
         this.recorder = recorder;
         this.guard = guard;
         this.onChange = onChange;
- nextRelayNanos = context.scheduler().getNanoTime();
+        nextRelayNanos = context.scheduler().getNanoTime();
         nextSearchNanos = context.scheduler().getNanoTime();
     }
 
@@ -207,9 +207,11 @@ final class UpstreamSelector implements PeerSearch.Listener {
             idleSinceNanos = context.scheduler().getNanoTime();
         }
         updateRelay();
- boolean originServes = settings.get().isEnabled(getIndex())
+        boolean originServes = settings.get().isEnabled(getIndex())
                 && context.peers().isConnected(queue.getOrigin().site());
-        if (following && !relayed && (originServes
+        if (following
+                && !relayed
+                && (originServes
                         || (hasSeveralPeers
                                 && context.scheduler().getNanoTime() - searchNanos > ROTATION_INTERVAL_NANOS))) {
             following = false;
@@ -248,9 +250,14 @@ final class UpstreamSelector implements PeerSearch.Listener {
                 && context.peers().getPeers(origin).stream()
                         .anyMatch(peer -> context.peers().isConnected(peer)
                                 && (!exported || context.peers().isUnreachable(origin.site(), peer)))) {
-            startSearch(createRequest(exported ? Verdict.NONE : Verdict.GONE, null, null), exported ? findLastConnectedPeer() : null);
+            startSearch(
+                    createRequest(exported ? Verdict.NONE : Verdict.GONE, null, null),
+                    exported ? findLastConnectedPeer() : null);
         }
-        if (search != null && !search.advance()) { finishSearch(); } }
+        if (search != null && !search.advance()) {
+            finishSearch();
+        }
+    }
 
     @Override
     public @Nullable CopyListener onFound(PeerSearch.Query query, CopySubscription subscription, CopyStart start) {
@@ -262,7 +269,7 @@ final class UpstreamSelector implements PeerSearch.Listener {
             return null;
         }
         stream = subscription;
- longerCopySite = query.request().follow() ? null : query.peer();
+        longerCopySite = query.request().follow() ? null : query.peer();
         queue.continueFromPeer(subscription, settings.get().topic().origin().topicId(), start);
         return new PeerStream(query.peer(), start.lossEnd());
     }
@@ -314,7 +321,7 @@ final class UpstreamSelector implements PeerSearch.Listener {
 
     private @Nullable CopyRequest createRequest(Gap gap) {
         Divergence divergence = gap.divergence();
-        
+
         if (divergence != null) {
             return createRequest(
                     divergence.provesLoss(settings.get().topic().origin().isCompacted())
@@ -324,7 +331,7 @@ final class UpstreamSelector implements PeerSearch.Listener {
                     null);
         }
         // An origin that has deleted the position cannot validate it.
- return createRequest(gap.start() == null ? Verdict.ACCEPTED : Verdict.NONE, gap.start(), gap.successor());
+        return createRequest(gap.start() == null ? Verdict.ACCEPTED : Verdict.NONE, gap.start(), gap.successor());
     }
 
     /** Returns null if the partition has no peer, or no peer could tell which records the copy needs. */
@@ -360,7 +367,10 @@ final class UpstreamSelector implements PeerSearch.Listener {
     }
 
     private @Nullable String findLastConnectedPeer() {
-        return context.peers().getPeers(queue.getOrigin()).stream().filter(context.peers()::isConnected).reduce((first, second) -> second).orElse(null);
+        return context.peers().getPeers(queue.getOrigin()).stream()
+                .filter(context.peers()::isConnected)
+                .reduce((first, second) -> second)
+                .orElse(null);
     }
 
     /** The stream of {@code followedPeer}, which is asked last, continues when its copy grows. */
@@ -373,7 +383,7 @@ final class UpstreamSelector implements PeerSearch.Listener {
             if (peers.size() > 1) {
                 peers.forEach(peer -> queries.add(new PeerSearch.Query(peer, request.withoutGap())));
             }
-            
+
             peers.stream()
                     .filter(peer -> !peer.equals(followedPeer))
                     .forEach(peer -> queries.add(new PeerSearch.Query(peer, request)));
@@ -382,7 +392,7 @@ final class UpstreamSelector implements PeerSearch.Listener {
             }
         }
         following = followedPeer != null;
- relayed = false;
+        relayed = false;
         checksTail = false;
         hasSeveralPeers = peers.size() > 1;
         searchPosition = queue.getCopiedPosition();
@@ -405,9 +415,9 @@ final class UpstreamSelector implements PeerSearch.Listener {
     }
 
     private void delayNextSearch() {
- if (relayed) {
- bypassRelay();
- }
+        if (relayed) {
+            bypassRelay();
+        }
         nextSearchNanos = context.scheduler().getNanoTime() + retryIntervalNanos;
         retryIntervalNanos = Math.min(
                 2 * retryIntervalNanos,
@@ -445,7 +455,8 @@ final class UpstreamSelector implements PeerSearch.Listener {
         @Override
         public void onBlock(RecordBlock block) {
             hasBlocks = true;
-            longerCopySite = !relayed && block.endOffset() > block.nextPosition().offset() ? peer : null;
+            longerCopySite =
+                    !relayed && block.endOffset() > block.nextPosition().offset() ? peer : null;
             queue.onBlock(block);
         }
 

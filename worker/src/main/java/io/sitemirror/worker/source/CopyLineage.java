@@ -19,8 +19,6 @@ final class CopyLineage {
     private final TargetCopy target;
     private final OriginHistory localHistory;
 
-    
-
     /** The segments that have another record in place of the target's last one. */
     private final BitSet differingIndexes = new BitSet();
 
@@ -60,10 +58,10 @@ final class CopyLineage {
     }
 
     boolean isComparable(int index, HistoryPosition position) {
- return findCommonEnd(index, position) != UNKNOWN_OFFSET;
- }
+        return findCommonEnd(index, position) != UNKNOWN_OFFSET;
+    }
 
- boolean lacksPosition(int index, HistoryPosition position) {
+    boolean lacksPosition(int index, HistoryPosition position) {
         return isComparable(index, position) && !hasPosition(index, position);
     }
 
@@ -100,7 +98,8 @@ final class CopyLineage {
                         true);
         return commonEnd == UNKNOWN_OFFSET
                 ? entry != null && isLost(index)
-                : commonEnd <= successor.offset() && commonEnd < map.getSegmentEnd(index).offset();
+                : commonEnd <= successor.offset()
+                        && commonEnd < map.getSegmentEnd(index).offset();
     }
 
     /**

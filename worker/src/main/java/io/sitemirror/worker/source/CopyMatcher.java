@@ -169,12 +169,17 @@ final class CopyMatcher {
     /** Returns a probe for a segment that does not continue the target's last record, or null. */
     private @Nullable Probe createForkProbe(int index) {
         if (!hasTopic(index, position.topicId())) {
-            return isTopicGone() && !target.hasTopic(getStart(index).topicId()) ? createProbe(Purpose.RECORDS_IF_LATER, index, getStart(index)) : null;
+            return isTopicGone() && !target.hasTopic(getStart(index).topicId())
+                    ? createProbe(Purpose.RECORDS_IF_LATER, index, getStart(index))
+                    : null;
         }
         long passedEnd = lineage.findPassedEnd(index);
         HistoryPosition recordEnd = requireNonNull(target.getLastRecordEnd());
         if (!lineage.isComparable(index, recordEnd)) {
-            if (index > 0 && hasTopic(index - 1, position.topicId()) && lineage.hasPosition(index - 1, recordEnd) && map.getSegmentEnd(index - 1).offset() <= recordEnd.offset()) {
+            if (index > 0
+                    && hasTopic(index - 1, position.topicId())
+                    && lineage.hasPosition(index - 1, recordEnd)
+                    && map.getSegmentEnd(index - 1).offset() <= recordEnd.offset()) {
                 // The target has the history from which the segment parts.
                 return createProbe(Purpose.RECORDS_IF_LATER, index, getStart(index));
             }
@@ -333,11 +338,14 @@ final class CopyMatcher {
      */
     private @Nullable Answer offerRecords(int index, OriginPosition start, Finding finding, boolean diverged) {
         RecordFingerprint next = finding.next();
-        if (next != null && origin.verdict() == Verdict.ACCEPTED && next.coordinates().offset() < getMinContinuationOffset()) {
+        if (next != null
+                && origin.verdict() == Verdict.ACCEPTED
+                && next.coordinates().offset() < getMinContinuationOffset()) {
             // The origin has confirmed the target's records below that offset, whatever their IDs are.
             return null;
         }
-        OriginPosition end = map.getSegmentEnd(index); boolean continues = continuesPosition(start, next);
+        OriginPosition end = map.getSegmentEnd(index);
+        boolean continues = continuesPosition(start, next);
         OriginPosition from = continues ? position : start;
         long nextOffset = next == null ? end.offset() : next.coordinates().offset();
         Hole hole = nextOffset <= from.offset() ? Hole.NONE : finding.hole();

@@ -43,7 +43,7 @@ final class CopyReader implements LogCursor, LogListener {
         void onCopyHistory(OriginHistory history, long segmentHistoryId);
 
         /** The search has read further batches, or a following stream waits only for the origin. */
- void onCopyActive();
+        void onCopyActive();
 
         void onChunk(LogChunk chunk);
 
@@ -160,10 +160,10 @@ final class CopyReader implements LogCursor, LogListener {
             awaitedEndOffset = findAwaitedEndOffset(newState.queuedEnd());
         }
         state = newState;
- if (request.follow() && newState.servedByOrigin()) {
- listener.onCopyActive();
- }
- if (!found && matchedState != null && !hasSameSegments(matchedState.map(), newState.map())) {
+        if (request.follow() && newState.servedByOrigin()) {
+            listener.onCopyActive();
+        }
+        if (!found && matchedState != null && !hasSameSegments(matchedState.map(), newState.map())) {
             restartSearch();
         }
         if (scan != null && !scan.updateMap(newState.map())) {
@@ -192,7 +192,8 @@ final class CopyReader implements LogCursor, LogListener {
         if (queuedEnd != null && !queuedEnd.topicId().equals(request.position().topicId())) {
             return originStart != null && !originStart.topicId().equals(queuedEnd.topicId()) ? queuedEnd.offset() : -1;
         }
-        return queuedEnd != null && queuedEnd.offset() > request.position().offset()
+        return queuedEnd != null
+                        && queuedEnd.offset() > request.position().offset()
                         && (successor == null || queuedEnd.leaderEpoch() < successor.leaderEpoch())
                 ? queuedEnd.offset()
                 : -1;

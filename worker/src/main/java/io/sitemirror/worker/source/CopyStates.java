@@ -25,11 +25,12 @@ public final class CopyStates {
      * @param queuedEnd the position after the records that the writer is about to append to the last segment, or null
      * @param servedByOrigin whether the writer appends what the origin sends
      */
- public record State(
+    public record State(
             OffsetMap map,
             OriginHistory history,
             long caughtUpNanos,
-            @Nullable OriginPosition queuedEnd, boolean servedByOrigin) {}
+            @Nullable OriginPosition queuedEnd,
+            boolean servedByOrigin) {}
 
     private final Map<TopicIdPartition, Supplier<State>> writers = new HashMap<>();
     private final Map<TopicIdPartition, List<Consumer<State>>> watchers = new HashMap<>();

@@ -258,9 +258,7 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
 
     /** Returns true once per interval while the stream waits for a broker, the catalog, or a copy's writer. */
     boolean takeStallReport(long nowNanos) {
-        if (!(state == State.NOT_EXPORTED
-                        || state == State.OPENING
-                        || state == State.FETCHING)
+        if (!(state == State.NOT_EXPORTED || state == State.OPENING || state == State.FETCHING)
                 || nowNanos - FeedProtocol.STALL_INTERVAL_NANOS
                         < Math.max(activityNanos, cursor == null ? Long.MIN_VALUE : cursor.getCaughtUpNanos())) {
             return false;

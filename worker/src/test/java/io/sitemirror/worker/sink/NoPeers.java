@@ -15,11 +15,12 @@ final class NoPeers implements PeerFeed {
     }
 
     @Override
- public String findRelay(OriginPartition partition) {
- return null;
- }
+    public String findRelay(OriginPartition partition) {
+        return null;
+    }
 
- @Override public boolean isConnected(String site) {
+    @Override
+    public boolean isConnected(String site) {
         return true;
     }
 

@@ -102,7 +102,8 @@ class PeerCopyTest {
 
     @Test
     void copiesThroughALinksRelayWhileThatIsServedByTheOrigin() {
-        sites.harbor.config.set(TestConfigs.createThreeSites("links: {uplink: {site: north, peers: [east, harbor], budget: 1Gbit, relay: east}}"));
+        sites.harbor.config.set(TestConfigs.createThreeSites(
+                "links: {uplink: {site: north, peers: [east, harbor], budget: 1Gbit, relay: east}}"));
         sites.advanceMillis(20_000);
         sites.network.setDelay("north", "east", Duration.ofMillis(500));
         partition.appendRecords(1);

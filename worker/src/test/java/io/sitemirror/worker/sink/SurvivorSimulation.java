@@ -1,9 +1,9 @@
 package io.sitemirror.worker.sink;
 
-import io.sitemirror.worker.testing.TestConfigs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.worker.sink.ThreeSiteFixture.Site;
+import io.sitemirror.worker.testing.TestConfigs;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
@@ -42,7 +42,7 @@ final class SurvivorSimulation implements AutoCloseable {
     private boolean hasLostTail;
     private boolean hasTrimmed;
     private boolean hasPassedUnasked;
- private boolean lackedHistoryIds;
+    private boolean lackedHistoryIds;
 
     SurvivorSimulation(Random random) {
         this.random = random;
@@ -56,7 +56,8 @@ final class SurvivorSimulation implements AutoCloseable {
                 .toList();
         if (new Random(sites.north.getLog(0).getTopicId().hashCode()).nextInt(8) == 0) {
             trace("east is the relay");
-            sites.harbor.config.set(TestConfigs.createThreeSites("links: {uplink: {site: north, peers: [east, harbor], budget: 1Gbit, relay: east}}"));
+            sites.harbor.config.set(TestConfigs.createThreeSites(
+                    "links: {uplink: {site: north, peers: [east, harbor], budget: 1Gbit, relay: east}}"));
         }
         sites.network.setRate("east", "harbor", 2_000L << random.nextInt(8));
         sites.network.setRate("harbor", "east", 2_000L << random.nextInt(8));
@@ -274,8 +275,8 @@ final class SurvivorSimulation implements AutoCloseable {
         sites.heal(sites.east, sites.harbor);
         for (Site site : survivors) {
             for (OriginHistoryModel partition : partitions) {
-                hasPassedUnasked |= sites.network.areSitesConnected("north", site.name)
-                        && partition.excuseLostRecords(site);
+                hasPassedUnasked |=
+                        sites.network.areSitesConnected("north", site.name) && partition.excuseLostRecords(site);
             }
         }
     }

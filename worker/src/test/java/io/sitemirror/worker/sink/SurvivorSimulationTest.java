@@ -1,11 +1,11 @@
 package io.sitemirror.worker.sink;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sitemirror.worker.testing.Seeds;
 import io.sitemirror.worker.testing.TestConfigs;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -13,13 +13,14 @@ class SurvivorSimulationTest {
     @Test
     void survivorsConvergeExactlyOnceAndInOrder() {
         AtomicInteger missedSeedCount = new AtomicInteger();
- Seeds.runAll(200, seed -> {
+        Seeds.runAll(200, seed -> {
             try (SurvivorSimulation simulation = new SurvivorSimulation(new Random(new Random(seed).nextLong()))) {
                 simulation.runEpisodes();
- missedSeedCount.addAndGet(simulation.hasLackedHistoryIds() ? 1 : 0);
- } });
- System.out.printf("%s seeds missed P8 with an origin that assigns no history IDs%n", missedSeedCount);
- }
+                missedSeedCount.addAndGet(simulation.hasLackedHistoryIds() ? 1 : 0);
+            }
+        });
+        System.out.printf("%s seeds missed P8 with an origin that assigns no history IDs%n", missedSeedCount);
+    }
 
     @Test
     void detectsSurvivorsThatDoNotAskEachOther() {

@@ -251,24 +251,30 @@ public final class HistoryAssigner implements OriginHistories {
                 startWalk();
                 return;
             }
-            int leaderEpoch = leaderEpochs.getLeaderEpoch(partition);
+            // The cached leader epoch can be older than the chain, so only the broker's answers count.
+            checkEpochEnd(
+                    head,
+                    head.leaderEpoch(),
+                    () -> checkEpochEnd(
+                            head, head.leaderEpoch() - 1, () -> store.runWhenCaughtUp(this::startWalk, () -> {})));
+        }
+
+        /** Runs {@code onValid} if {@code leaderEpoch} ends at or after the start of {@code head}, and removes that entry otherwise. */
+        private void checkEpochEnd(HistoryEntry head, int leaderEpoch, Runnable onValid) {
             walk = reader.findEpochEndByTopicId(
                     partition,
-                    Math.max(0, Math.min(leaderEpoch, head.leaderEpoch() - 1)),
+                    leaderEpoch,
                     end -> {
-                        Runnable repeatCheck = () -> store.runWhenCaughtUp(this::checkHead, () -> {});
-                        if (leaderEpochs.getLeaderEpoch(partition) != leaderEpoch) {
-                            repeatCheck.run();
-                        } else if (leaderEpoch >= head.leaderEpoch() && end.offset() >= head.startOffset()) {
-                            store.runWhenCaughtUp(this::startWalk, () -> {});
-                        } else {
-                            store.updateHistory(
-                                    partition.topicPartition(),
-                                    history -> history.getHeadId() == head.id()
-                                            ? history.addEntries(List.of(), head.predecessorId())
-                                            : history,
-                                    repeatCheck);
+                        if (end.offset() >= head.startOffset()) {
+                            onValid.run();
+                            return;
                         }
+                        store.updateHistory(
+                                partition.topicPartition(),
+                                history -> history.getHeadId() == head.id()
+                                        ? history.addEntries(List.of(), head.predecessorId())
+                                        : history,
+                                () -> store.runWhenCaughtUp(this::checkHead, () -> {}));
                     },
                     error -> {});
         }

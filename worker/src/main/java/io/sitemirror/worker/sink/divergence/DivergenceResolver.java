@@ -27,7 +27,7 @@ public final class DivergenceResolver implements Cancellable {
         RecordFingerprint getLastRecord();
 
         /** Returns whether a restore of the origin is evident, and may reach below {@code position}. */
- boolean mayHaveOtherHistory(OriginPosition position, PartitionRecorder recorder);
+        boolean mayHaveOtherHistory(OriginPosition position, PartitionRecorder recorder);
 
         /** Continues at the same position, which later subscriptions validate by {@code record}. */
         void acceptLastRecord(OtherLastRecord record, boolean verified);
