@@ -2,7 +2,7 @@ package io.sitemirror.gateway.site;
 
 import io.sitemirror.worker.config.HostPort;
 import io.sitemirror.worker.config.MirrorConfig;
-import io.sitemirror.worker.http.StatusService;
+import io.sitemirror.worker.link.SiteStatusRequest;
 import io.sitemirror.worker.link.netty.NettyTransport;
 import io.sitemirror.worker.status.Readiness;
 import io.sitemirror.worker.status.SiteStatus;
@@ -39,7 +39,7 @@ public final class SiteReadiness {
         List<String> failures = new ArrayList<>();
         for (HostPort worker : config.getSite(site).workers()) {
             try {
-                SiteStatus status = StatusService.requestSiteStatus(transport, site, worker, REQUEST_TIMEOUT)
+                SiteStatus status = SiteStatusRequest.send(transport, site, worker, REQUEST_TIMEOUT)
                         .get();
                 return new Readiness(status, List.of(), Set.of()).getFailures();
             } catch (ExecutionException e) {

@@ -56,26 +56,32 @@ class DocumentedExamplesIT extends NorthTopicFixture {
             consumer.commitSync(Map.of(topic.getPartition(NORTH), new OffsetAndMetadata(30)));
         }
         runDocumentedCommand("status --site east");
-        runDocumentedCommand("failover --to east --group billing --dry-run");
-        runDocumentedCommand("failover --to east --group billing");
-        assertThat(runDocumentedCommand("positions --site east --group billing").findValuesAsText("state"))
+        runDocumentedCommand("failover --to east --group billing --topics orders --dry-run");
+        runDocumentedCommand("failover --to east --group billing --topics orders");
+        assertThat(runDocumentedCommand("positions --site east --group billing")
+                        .get("positions")
+                        .findValuesAsText("state"))
                 .containsExactly("EXACT", "SEEDED");
         try (InputStream body = testbed.getWorkerHttpUri(EAST, 0)
-                .resolve("/ready?group=" + group.id())
+                .resolve("/ready?group=" + group.id() + "&topics=" + topic.name)
                 .toURL()
                 .openStream()) {
             assertThat(body).hasContent("ready\n");
         }
         group.consumeAt(EAST, 30, 60);
 
-        runDocumentedCommand("failover --to north --group billing");
+        runDocumentedCommand("failover --to north --group billing --topics orders");
         group.consumeAt(NORTH, 60, 100);
     }
 
     private JsonNode runDocumentedCommand(String arguments) throws Exception {
         assertThat(Path.of("../docs/failover.md")).content().contains("bin/sitemirror " + arguments + " --config F");
         return JavaPrograms.runCommand(
-                testbed, arguments.replace("billing", group.id()).split(" ", -1));
+                testbed,
+                arguments
+                        .replace("billing", group.id())
+                        .replace("orders", topic.name)
+                        .split(" ", -1));
     }
 
     /** Returns the code block that starts with {@code prefix}, with this test's topic and group. */

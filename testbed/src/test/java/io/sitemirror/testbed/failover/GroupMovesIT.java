@@ -55,7 +55,9 @@ class GroupMovesIT extends NorthTopicFixture {
             consumer.commitSync();
         }
 
-        runCommand(testbed, "failover", "--to", HARBOR, "--group", group.id());
+        JsonNode undeclared = runCommand(testbed, 1, "failover", "--to", HARBOR, "--group", group.id());
+        assertThat(undeclared.at("/groups/0/state").asText()).isEqualToIgnoringCase("subscription_unknown");
+        runCommand(testbed, "failover", "--to", HARBOR, "--group", group.id(), "--topics", topic.name);
 
         group.consumeAt(HARBOR, 60, 100);
     }
@@ -126,6 +128,24 @@ class GroupMovesIT extends NorthTopicFixture {
             group.consumeAt(HARBOR, nextValue.get(), 1_400);
             group.awaitPosition(NORTH, 1_400, 2_999);
         }
+    }
+
+    @Test
+    void rehearsalMovesNoOtherGroupAndADeletionRestartsItEverywhere() throws Exception {
+        group.consumeAt(NORTH, 0, 30);
+        group.awaitPosition(EAST, 30, LAST_VALUE);
+        ConsumerGroup trial = topic.createGroup("trial");
+
+        runCommand(testbed, "rehearse", "--site", EAST, "--group", group.id(), "--as", trial.id());
+        trial.consumeAt(EAST, 30, 100);
+        runCommand(testbed, "delete-group", "--group", group.id());
+
+        assertThat(trial.fetchCommit(NORTH)).isNull();
+        for (String site : List.of(NORTH, EAST, HARBOR)) {
+            assertThat(group.fetchCommit(site)).as("commit at %s", site).isNull();
+        }
+        group.consumeAt(HARBOR, 0, 10);
+        group.awaitPosition(NORTH, 10, LAST_VALUE);
     }
 
     /** The coordinator writes the same tombstone for a deleted offset as for an expired one. */

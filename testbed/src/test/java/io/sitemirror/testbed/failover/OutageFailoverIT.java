@@ -30,7 +30,8 @@ class OutageFailoverIT extends NorthTopicFixture {
         group.awaitPosition(EAST, 20, LAST_VALUE);
         testbed.cutSite(NORTH);
 
-        JsonNode report = JavaPrograms.runCommand(testbed, 1, "failover", "--to", EAST, "--group", group.id());
+        JsonNode report = JavaPrograms.runCommand(
+                testbed, 1, "failover", "--to", EAST, "--group", group.id(), "--topics", topic.name);
 
         testbed.healSite(NORTH);
         assertThat(report.at("/groups/0/state").asText()).isEqualToIgnoringCase("source_unreachable");

@@ -2,8 +2,8 @@ package io.sitemirror.worker.cli;
 
 import io.sitemirror.worker.config.ConfigReader;
 import io.sitemirror.worker.config.MirrorConfig;
-import io.sitemirror.worker.config.NamePattern;
 import io.sitemirror.worker.position.query.FailoverReport;
+import io.sitemirror.worker.position.query.MoveRequest;
 import io.sitemirror.worker.preflight.BudgetCoverageCheck;
 import io.sitemirror.worker.preflight.ClusterCheck;
 import io.sitemirror.worker.preflight.Findings;
@@ -74,7 +74,7 @@ final class CheckCommand implements Callable<Integer> {
             status = workers.fetchStatus();
             StatusCheck.run(status, findings);
             List<String> groups =
-                    workers.createPositionsClient().planFailover(new NamePattern(".*"), null).groups().stream()
+                    workers.createPositionsClient().planFailover(MoveRequest.createPreview(".*")).groups().stream()
                             .filter(group -> !group.missedTopics().isEmpty())
                             .map(FailoverReport.Group::group)
                             .toList();

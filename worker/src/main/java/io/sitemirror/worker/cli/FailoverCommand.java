@@ -1,14 +1,18 @@
 package io.sitemirror.worker.cli;
 
+import io.sitemirror.worker.config.InvalidConfigException;
 import io.sitemirror.worker.config.NamePattern;
 import io.sitemirror.worker.position.query.FailoverReport;
+import io.sitemirror.worker.position.query.MoveRequest;
 import io.sitemirror.worker.position.query.PositionsClient;
+import io.sitemirror.worker.status.AcceptedValues;
 import io.sitemirror.worker.status.Table;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
@@ -52,6 +56,19 @@ final class FailoverCommand implements Callable<Integer> {
     private NamePattern groups;
 
     @Option(
+            names = "--topics",
+            paramLabel = "PATTERN",
+            description =
+                    "The topics that the groups read from every site, by their names at the origin. Each of their partitions gets an offset. Default: groups.subscriptions.")
+    private @Nullable NamePattern topics;
+
+    @Option(
+            names = "--accept",
+            paramLabel = "STATES",
+            description = "States that do not prevent exit code 0, separated by commas, such as subscription_unknown.")
+    private List<String> acceptedStates = List.of();
+
+    @Option(
             names = "--timeout",
             paramLabel = "SECONDS",
             defaultValue = "300",
@@ -60,6 +77,12 @@ final class FailoverCommand implements Callable<Integer> {
 
     @Option(names = "--dry-run", description = "Report what a move now would do, without waiting or changing anything.")
     private boolean dryRun;
+
+    @Option(
+            names = "--consistent",
+            description =
+                    "Rewind the transactional groups of an unreachable site to the positions whose output this site holds.")
+    private boolean consistent;
 
     @Mixin
     private Output output;
@@ -73,17 +96,28 @@ final class FailoverCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         LocalSite site = LocalSite.load(file, target);
         String sourceSite = source == null ? null : site.findOtherSite(source);
+        MoveRequest request = new MoveRequest(
+                dryRun
+                        ? MoveRequest.Mode.PREVIEW
+                        : consistent ? MoveRequest.Mode.CONSISTENT_MOVE : MoveRequest.Mode.MOVE,
+                groups.toString(),
+                sourceSite,
+                topics == null ? null : topics.toString(),
+                parseAcceptedStates());
         try (WorkerClient workers = new WorkerClient(site)) {
             PositionsClient client = workers.createPositionsClient();
             FailoverReport result = dryRun
-                    ? client.planFailover(groups, sourceSite)
+                    ? client.planFailover(request)
                     : client.runFailover(
-                            groups,
-                            sourceSite,
+                            request,
                             Duration.ofSeconds(timeoutSeconds),
                             progress -> output.showProgress("Waiting: " + summarizeStates(progress.groups())));
-            Report report =
-                    new Report(result.isReady(), dryRun, result.target(), result.unreachableSites(), result.groups());
+            Report report = new Report(
+                    result.isReady(request.acceptedStates()),
+                    dryRun,
+                    result.target(),
+                    result.unreachableSites(),
+                    result.groups());
             output.printReport(report, () -> printReport(site, report));
             return ExitCode.fromResult(
                     report.ready() || (dryRun && !report.groups().isEmpty()));
@@ -99,18 +133,12 @@ final class FailoverCommand implements Callable<Integer> {
             output.printLine("No mirrored group matches the regular expression '" + groups + "'.");
             return;
         }
-        boolean unverified = report.ready()
-                && report.groups().stream()
-                        .anyMatch(group -> !group.unverifiedTopics().isEmpty());
-        output.printLine(
-                (report.ready() ? "The groups can start at " : "NOT all groups can start at ") + report.target()
-                        + " without repeats" + (unverified ? ", but ONLY IF they subscribe with a pattern: " : ": ")
-                        + summarizeStates(report.groups()) + ".");
-        report.unreachableSites()
-                .forEach(
-                        name -> output.printLine(
-                                "Site " + name
-                                        + " does not answer: its groups can start now, and repeat what they processed after their last checkpoint."));
+        boolean exact = report.groups().stream().allMatch(FailoverCommand::isReady);
+        output.printLine((report.ready() ? "The groups can start at " : "NOT all groups can start at ")
+                + report.target()
+                + (report.ready() && !exact ? " in the accepted states: " : " without skips or repeats: ")
+                + summarizeStates(report.groups()) + ".");
+        report.unreachableSites().forEach(name -> output.printLine("Site " + name + " does not answer."));
         List<FailoverReport.Group> listed = report.groups().stream()
                 .sorted(Comparator.comparing(FailoverCommand::isReady))
                 .limit(MAX_LISTED_GROUPS)
@@ -143,49 +171,23 @@ final class FailoverCommand implements Callable<Integer> {
         if (listed.size() < report.groups().size()) {
             output.printLine("... and " + (report.groups().size() - listed.size()) + " more; --json lists all.");
         }
-        for (FailoverReport.Group group : listed) {
-            printTopics(
-                    group,
-                    "the target does not have",
-                    group.missingTopics(),
-                    "Check the flow with 'sitemirror status'.");
-            printTopics(
-                    group,
-                    "only its source still has unread records of the deleted or truncated",
-                    group.unfinishedDeletedTopics(),
-                    "Let it read them there first, or start it here without them.");
-            printTopics(
-                    group,
-                    "only its source has the unread records that an application wrote to",
-                    group.unreadForeignTopics(),
-                    "Stop that application, and let the group read them there first. To give them up, run 'sitemirror acknowledge' there.");
-            printTopics(
-                    group,
-                    "the target lacks the first records of the new topics",
-                    group.raisedUnreadTopics(),
-                    "If its pattern matches them, let it read them at its source first. Otherwise they cause no skip.");
-            printTopics(
-                    group,
-                    "the brokers keep its former Streams topology, which lacks",
-                    group.topicsOutsideTopology(),
-                    "Start it here once with group.protocol=classic, which discards that topology and keeps the offsets.");
-            if (source != null && group.state() == FailoverReport.State.CONFLICT) {
-                output.printLine("Group " + group.group() + ": its conflict is between "
-                        + String.join(", ", group.conflictSites())
-                        + ". With --from, a conflict that involves a third site is left unchanged.");
-            }
-            printTopics(group, "its subscription would miss", group.missedTopics(), describeSubscriptionFix(site));
-            printTopics(
-                    group,
-                    "brokers cannot confirm that its subscription covers",
-                    group.unverifiedTopics(),
-                    describeSubscriptionFix(site));
+        listed.forEach(group -> printFindings(output, group));
+        if (listed.stream()
+                .anyMatch(group -> !group.missedTopics().isEmpty()
+                        || !group.unverifiedTopics().isEmpty())) {
+            output.printLine(describeSubscriptionFix(site));
         }
     }
 
-    private void printTopics(FailoverReport.Group group, String cause, List<String> topics, String fix) {
-        if (!topics.isEmpty()) {
-            output.printLine("Group " + group.group() + ": " + cause + " " + String.join(", ", topics) + ". " + fix);
+    static void printFindings(Output output, FailoverReport.Group group) {
+        group.findings().forEach(finding -> output.printLine("Group " + group.group() + ": " + finding.describe()));
+    }
+
+    private Set<FailoverReport.State> parseAcceptedStates() {
+        try {
+            return AcceptedValues.parseValues(acceptedStates, FailoverReport.DECISION_STATES);
+        } catch (IllegalArgumentException e) {
+            throw new InvalidConfigException(String.valueOf(e.getMessage()));
         }
     }
 

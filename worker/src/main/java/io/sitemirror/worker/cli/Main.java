@@ -23,7 +23,9 @@ import picocli.CommandLine.ScopeType;
             AcknowledgeCommand.class,
             PositionsCommand.class,
             FailoverCommand.class,
+            RehearseCommand.class,
             ResetOffsetsCommand.class,
+            DeleteGroupCommand.class,
             VerifyCommand.class,
             ConvertCommand.class,
             RollbackCommand.class

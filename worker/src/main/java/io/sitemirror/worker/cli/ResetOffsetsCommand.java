@@ -114,10 +114,14 @@ final class ResetOffsetsCommand implements Callable<Integer> {
             Map<TopicPartition, Long> offsets = findOffsets(site, consumer, partitions, checkedCopies);
             checkCopyStarts(site, consumer, offsets, checkedCopies);
             if (execute) {
-                if (!allowActive && site.config().groups().isIncluded(group)) {
+                boolean mirrored = site.config().groups().isIncluded(group);
+                if (mirrored && !allowActive) {
                     waitUntilGroupStops(site);
                 }
-                commitReset(admin, offsets);
+                commitOffsets(admin, offsets);
+                if (mirrored) {
+                    storeReset(site, offsets);
+                }
             }
             Report report = new Report(
                     execute,
@@ -137,26 +141,18 @@ final class ResetOffsetsCommand implements Callable<Integer> {
         }
     }
 
-    /**
-     * Workers take a commit of the unchanged offset for an idle consumer's, which further commits of other sites replace.
-     * Such an offset is therefore preceded by an adjacent one.
-     */
-    private void commitReset(Admin admin, Map<TopicPartition, Long> offsets)
-            throws ExecutionException, InterruptedException {
-        Map<TopicPartition, Long> firstOffsets = new HashMap<>(offsets);
-        admin.listConsumerGroupOffsets(group)
-                .partitionsToOffsetAndMetadata()
-                .get()
-                .forEach((partition, current) -> {
-                    if (current != null) {
-                        firstOffsets.replace(
-                                partition, current.offset(), current.offset() == 0 ? 1 : current.offset() - 1);
-                    }
-                });
-        if (!firstOffsets.equals(offsets)) {
-            commitOffsets(admin, firstOffsets);
+    /** Workers take a commit of the unchanged offset for an idle consumer's, and a higher one for progress, unless they are told. */
+    private void storeReset(LocalSite site, Map<TopicPartition, Long> offsets)
+            throws IOException, InterruptedException {
+        try (WorkerClient workers = new WorkerClient(site)) {
+            workers.createCommandClient(timeoutSeconds).storeReset(group, offsets);
+        } catch (IOException e) {
+            throw new IOException(
+                    "The offsets of group " + group + " are committed at " + site.name()
+                            + ", but a further position of another site may replace them. " + e.getMessage()
+                            + " Repeat the command.",
+                    e);
         }
-        commitOffsets(admin, offsets);
     }
 
     private void commitOffsets(Admin admin, Map<TopicPartition, Long> offsets)
@@ -294,7 +290,7 @@ final class ResetOffsetsCommand implements Callable<Integer> {
     /** Brokers refuse only a group with local members. Any other running consumer would override the reset. */
     private void waitUntilGroupStops(LocalSite site) throws IOException, InterruptedException {
         try (WorkerClient workers = new WorkerClient(site)) {
-            workers.createPositionsClient().waitUntilGroupStops(group, Duration.ofSeconds(timeoutSeconds));
+            workers.createCommandClient(timeoutSeconds).waitUntilGroupStops(group, /* allowsUnreachable= */ false);
         } catch (IOException e) {
             throw new IOException(
                     "Nothing was changed, because group " + group + " is not known to have stopped. " + e.getMessage()
@@ -316,7 +312,11 @@ final class ResetOffsetsCommand implements Callable<Integer> {
                 report.executed()
                         ? "Committed these offsets for " + group + "."
                         : "Nothing was changed. Add --execute to commit these offsets for " + group + ".");
-        output.printTable(Table.of(List.of("Topic", "Partition", "Offset"), report.offsets(), offset ->
-                new Object[] {offset.topic(), offset.partition(), offset.offset()}));
+        output.printTable(createTable(report.offsets()));
+    }
+
+    static Table createTable(List<PartitionOffset> offsets) {
+        return Table.of(List.of("Topic", "Partition", "Offset"), offsets, offset ->
+                new Object[] {offset.topic(), offset.partition(), offset.offset()});
     }
 }

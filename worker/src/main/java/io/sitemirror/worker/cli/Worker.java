@@ -270,7 +270,7 @@ final class Worker {
         http.serve(
                 status,
                 groupId -> PositionsCommand.createTable(positions.getPositions(groupId)),
-                groups -> positions.planFailover(groups, null));
+                positions::planFailover);
     }
 
     /** Hands the shards over and stops all components. */

@@ -3,8 +3,10 @@ package io.sitemirror.worker.cli;
 import io.sitemirror.worker.config.HostPort;
 import io.sitemirror.worker.config.InvalidConfigException;
 import io.sitemirror.worker.http.StatusService;
+import io.sitemirror.worker.link.SiteStatusRequest;
 import io.sitemirror.worker.link.Transport;
 import io.sitemirror.worker.link.netty.NettyTransport;
+import io.sitemirror.worker.position.query.GroupCommandClient;
 import io.sitemirror.worker.position.query.PositionsClient;
 import io.sitemirror.worker.status.SiteStatus;
 import java.io.IOException;
@@ -56,7 +58,7 @@ final class WorkerClient implements AutoCloseable {
     SiteStatus fetchStatus() throws IOException {
         HostPort worker = findWorker(site.name());
         try {
-            return StatusService.requestSiteStatus(transport, site.name(), worker, TIMEOUT)
+            return SiteStatusRequest.send(transport, site.name(), worker, TIMEOUT)
                     .join();
         } catch (CompletionException e) {
             throw new IOException("Worker " + worker + " did not return the status: " + e.getCause(), e);
@@ -70,6 +72,10 @@ final class WorkerClient implements AutoCloseable {
                 Stream.concat(Stream.of(findWorker(site.name())), site.getSeeds().stream())
                         .distinct()
                         .toList());
+    }
+
+    GroupCommandClient createCommandClient(int timeoutSeconds) throws IOException {
+        return new GroupCommandClient(createPositionsClient(), Duration.ofSeconds(timeoutSeconds));
     }
 
     @Override

@@ -2,9 +2,12 @@ package io.sitemirror.worker.http;
 
 import io.sitemirror.worker.config.NamePattern;
 import io.sitemirror.worker.position.query.FailoverReport;
+import io.sitemirror.worker.position.query.MoveRequest;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +24,7 @@ final class GroupQueryBatcher implements HttpEndpoints.GroupReadiness {
     private static final Pattern GROUP_ID = Pattern.compile("[\\w.-]{1,255}");
 
     private static final class Batch {
-        final List<NamePattern> patterns = new ArrayList<>();
+        final List<String> patterns = new ArrayList<>();
         boolean started;
         boolean finished;
         String failure = "The query was interrupted.";
@@ -31,7 +34,10 @@ final class GroupQueryBatcher implements HttpEndpoints.GroupReadiness {
     }
 
     private final HttpEndpoints.GroupReadiness delegate;
-    private Batch nextBatch = new Batch();
+
+    /** The batches that have not started, by their requests without the group. */
+    private final Map<MoveRequest, Batch> nextBatches = new HashMap<>();
+
     private int queryCount;
 
     GroupQueryBatcher(HttpEndpoints.GroupReadiness delegate) {
@@ -39,10 +45,11 @@ final class GroupQueryBatcher implements HttpEndpoints.GroupReadiness {
     }
 
     @Override
-    public FailoverReport checkGroups(NamePattern groups) throws IOException, InterruptedException {
-        Batch batch = addRequest(groups);
+    public FailoverReport checkGroups(MoveRequest request) throws IOException, InterruptedException {
+        NamePattern groups = new NamePattern(request.groupPattern());
+        Batch batch = addRequest(request);
         if (waitForTurn(batch)) {
-            runQuery(batch);
+            runQuery(batch, request);
         }
         FailoverReport report = batch.report;
         if (report == null) {
@@ -58,9 +65,11 @@ final class GroupQueryBatcher implements HttpEndpoints.GroupReadiness {
                                 .toList());
     }
 
-    private synchronized Batch addRequest(NamePattern groups) {
-        Batch batch = GROUP_ID.matcher(groups.toString()).matches() ? nextBatch : new Batch();
-        batch.patterns.add(groups);
+    private synchronized Batch addRequest(MoveRequest request) {
+        Batch batch = GROUP_ID.matcher(request.groupPattern()).matches()
+                ? nextBatches.computeIfAbsent(request.withGroupPattern(""), unused -> new Batch())
+                : new Batch();
+        batch.patterns.add(request.groupPattern());
         return batch;
     }
 
@@ -69,7 +78,7 @@ final class GroupQueryBatcher implements HttpEndpoints.GroupReadiness {
         while (!batch.finished) {
             if (!batch.started && queryCount < MAX_QUERY_COUNT) {
                 batch.started = true;
-                nextBatch = nextBatch.started ? new Batch() : nextBatch;
+                nextBatches.values().remove(batch);
                 queryCount++;
                 return true;
             }
@@ -78,12 +87,10 @@ final class GroupQueryBatcher implements HttpEndpoints.GroupReadiness {
         return false;
     }
 
-    private void runQuery(Batch batch) throws InterruptedException {
+    private void runQuery(Batch batch, MoveRequest request) throws InterruptedException {
         try {
-            batch.report = delegate.checkGroups(new NamePattern(batch.patterns.stream()
-                    .map(NamePattern::toString)
-                    .distinct()
-                    .collect(Collectors.joining("|"))));
+            batch.report = delegate.checkGroups(
+                    request.withGroupPattern(batch.patterns.stream().distinct().collect(Collectors.joining("|"))));
         } catch (IOException e) {
             batch.failure = String.valueOf(e.getMessage());
         } finally {

@@ -2,8 +2,8 @@ package io.sitemirror.worker.http;
 
 import com.sun.net.httpserver.HttpServer;
 import io.sitemirror.worker.config.HostPort;
-import io.sitemirror.worker.config.NamePattern;
 import io.sitemirror.worker.position.query.FailoverReport;
+import io.sitemirror.worker.position.query.MoveRequest;
 import io.sitemirror.worker.status.Table;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -29,7 +29,7 @@ public final class HttpEndpoints implements AutoCloseable {
     /** Checks whether the groups that match a pattern can start at this site. */
     @FunctionalInterface
     public interface GroupReadiness {
-        FailoverReport checkGroups(NamePattern groups) throws IOException, InterruptedException;
+        FailoverReport checkGroups(MoveRequest request) throws IOException, InterruptedException;
     }
 
     private final ThreadPoolExecutor executor = new ThreadPoolExecutor(

@@ -6,6 +6,8 @@ import io.sitemirror.worker.config.NamePattern;
 import io.sitemirror.worker.http.HttpEndpoints.GroupLookup;
 import io.sitemirror.worker.http.HttpEndpoints.GroupReadiness;
 import io.sitemirror.worker.position.query.FailoverReport;
+import io.sitemirror.worker.position.query.MoveRequest;
+import io.sitemirror.worker.status.AcceptedValues;
 import io.sitemirror.worker.status.ProblemRegistry;
 import io.sitemirror.worker.status.Readiness;
 import java.io.IOException;
@@ -14,15 +16,14 @@ import java.net.URI;
 import java.net.URLDecoder;
 import java.util.Arrays;
 import java.util.EnumSet;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
-/** Answers the paths of a worker. */
+/** Answers the paths of a worker. Only the start gate changes anything: it seeds declared topics. */
 final class HttpRoutes {
     /** A group query can wait for an unreachable site, and must leave threads for the other paths. */
     static final int MAX_GROUP_QUERY_COUNT = 256;
@@ -67,9 +68,8 @@ final class HttpRoutes {
             case "/live" -> Response.ofText(200, "ok");
             case "/health" -> checkHealth();
             case "/ready" -> {
-                List<String> patterns = getParameters(uri, "group");
-                if (!patterns.isEmpty()) {
-                    yield checkGroupReadiness(patterns, parseAccepted(uri, FailoverReport.DECISION_STATES));
+                if (!getParameters(uri, "group").isEmpty()) {
+                    yield checkGroupReadiness(uri);
                 }
                 Readiness readiness = status.assessReadiness(
                         getParameters(uri, "ignore"), parseAccepted(uri, EnumSet.allOf(Readiness.Condition.class)));
@@ -109,23 +109,19 @@ final class HttpRoutes {
                 : Response.ofText(failureCode, details);
     }
 
-    private Response checkGroupReadiness(List<String> patterns, Set<FailoverReport.State> acceptedStates)
-            throws IOException, InterruptedException {
-        if (patterns.size() > 1) {
-            return Response.ofText(400, "Expected at most one 'group' parameter; join patterns with '|'.");
-        }
-        NamePattern groups;
-        try {
-            groups = new NamePattern(patterns.get(0));
-        } catch (IllegalArgumentException e) {
-            return Response.ofText(
-                    400, ProblemRegistry.escapeControlCharacters("Invalid 'group' pattern: " + e.getMessage()));
-        }
+    private Response checkGroupReadiness(URI uri) throws IOException, InterruptedException {
+        Set<FailoverReport.State> acceptedStates = parseAccepted(uri, FailoverReport.DECISION_STATES);
+        MoveRequest request = new MoveRequest(
+                MoveRequest.Mode.START_GATE,
+                Objects.requireNonNull(findPattern(uri, "group")),
+                null,
+                findPattern(uri, "topics"),
+                acceptedStates);
         if (!groupQueries.tryAcquire()) {
             return Response.ofText(503, MAX_GROUP_QUERY_COUNT + " group queries are in progress; retry.");
         }
         try {
-            FailoverReport report = groupReadiness.checkGroups(groups);
+            FailoverReport report = groupReadiness.checkGroups(request);
             return createReadinessResponse(
                     report.listReadinessFailures(acceptedStates),
                     report.listReadinessWarnings(),
@@ -136,18 +132,24 @@ final class HttpRoutes {
     }
 
     private static <T extends Enum<T>> Set<T> parseAccepted(URI uri, Set<T> choices) throws InvalidParameterException {
-        Set<T> accepted = new HashSet<>();
-        for (String parameter : getParameters(uri, "accept")) {
-            for (String value : parameter.split(",", -1)) {
-                accepted.add(choices.stream()
-                        .filter(choice ->
-                                choice.name().equalsIgnoreCase(value.strip().replace(' ', '_')))
-                        .findFirst()
-                        .orElseThrow(() -> new InvalidParameterException("Expected 'accept' to be among "
-                                + choices.toString().toLowerCase(Locale.ROOT) + ", found '" + value + "'.")));
-            }
+        try {
+            return AcceptedValues.parseValues(getParameters(uri, "accept"), choices);
+        } catch (IllegalArgumentException e) {
+            throw new InvalidParameterException(String.valueOf(e.getMessage()));
         }
-        return accepted;
+    }
+
+    private static @Nullable String findPattern(URI uri, String name) throws InvalidParameterException {
+        List<String> patterns = getParameters(uri, name);
+        if (patterns.size() > 1) {
+            throw new InvalidParameterException(
+                    "Expected at most one '" + name + "' parameter; join patterns with '|'.");
+        }
+        try {
+            return patterns.isEmpty() ? null : new NamePattern(patterns.get(0)).toString();
+        } catch (IllegalArgumentException e) {
+            throw new InvalidParameterException("Invalid '" + name + "' pattern: " + e.getMessage());
+        }
     }
 
     private static List<String> getParameters(URI uri, String name) {

@@ -9,6 +9,7 @@ import io.sitemirror.worker.coordination.SiteAssignment;
 import io.sitemirror.worker.coordination.WorkerInfo;
 import io.sitemirror.worker.link.Requests;
 import io.sitemirror.worker.link.Service;
+import io.sitemirror.worker.link.SiteStatusRequest;
 import io.sitemirror.worker.link.Transport;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.status.Json;
@@ -47,7 +48,6 @@ public final class StatusService {
     static final String GROUP_UNAVAILABLE = "worker_group_unavailable";
 
     private static final byte[] WORKER_REQUEST = {1, 0};
-    private static final byte[] SITE_REQUEST = {1, 1};
     private static final byte[] PING_REQUEST = {1, 2};
     private static final byte[] CONNECTIONS_REQUEST = {1, 3};
     private static final Duration WORKER_TIMEOUT = Duration.ofMillis(800);
@@ -80,13 +80,6 @@ public final class StatusService {
         this.reporter = reporter;
     }
 
-    /** Asks the worker at {@code address} for the status of its whole site. */
-    public static CompletableFuture<SiteStatus> requestSiteStatus(
-            Transport transport, String site, HostPort address, Duration timeout) {
-        return Requests.send(transport, site, address, Service.STATUS, SITE_REQUEST, timeout)
-                .thenApply(json -> decode(json, SiteStatus.class));
-    }
-
     /** Tests that a worker of any site answers at {@code address} and accepts the local certificate. */
     public static CompletableFuture<byte[]> pingWorker(
             Transport transport, String site, HostPort address, Duration timeout) {
@@ -108,7 +101,7 @@ public final class StatusService {
             if (Arrays.equals(request, WORKER_REQUEST)) {
                 return CompletableFuture.completedFuture(Json.encode(reporter.createReport()));
             }
-            if (Arrays.equals(request, SITE_REQUEST)) {
+            if (SiteStatusRequest.matches(request)) {
                 return collectSiteStatus().thenApply(Json::encode);
             }
             throw new IOException("Unknown status request of " + request.length + " bytes");

@@ -18,6 +18,7 @@ import io.sitemirror.worker.position.session.ShardContext;
 import io.sitemirror.worker.position.wire.MessageCompression;
 import io.sitemirror.worker.proto.AdoptedRecord;
 import io.sitemirror.worker.proto.CopyEnd;
+import io.sitemirror.worker.proto.GroupCommand;
 import io.sitemirror.worker.proto.GroupSummary;
 import io.sitemirror.worker.proto.PositionsRequest;
 import io.sitemirror.worker.proto.PositionsResponse;
@@ -27,6 +28,7 @@ import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -91,7 +93,8 @@ final class PositionsServer implements Requests.Handler {
     @Override
     public CompletableFuture<byte[]> handle(String peerSite, byte[] requestBytes) throws IOException {
         PositionsRequest request = PositionsRequest.parseFrom(requestBytes);
-        if (!peerSite.equals(site) && (!request.getForwarded() || request.getResolveGroupsCount() > 0)) {
+        if (!peerSite.equals(site)
+                && (!request.getForwarded() || request.getResolveGroupsCount() + request.getCommandsCount() > 0)) {
             return CompletableFuture.completedFuture(encodeError(
                     "This worker belongs to site " + site + ", but the command's certificate names " + peerSite + "."));
         }
@@ -115,7 +118,8 @@ final class PositionsServer implements Requests.Handler {
             return (request.getForwarded() ? inspectGroups(peerSite, request) : forwardRequest(request))
                     .thenApply(PositionsServer::encodeResponse);
         } catch (PatternSyntaxException e) {
-            return CompletableFuture.completedFuture(encodeError("Invalid group pattern: " + e.getDescription()));
+            return CompletableFuture.completedFuture(
+                    encodeError("Invalid pattern '" + e.getPattern() + "': " + e.getDescription()));
         }
     }
 
@@ -183,10 +187,34 @@ final class PositionsServer implements Requests.Handler {
     }
 
     private CompletableFuture<PositionsResponse> inspectGroups(String peerSite, PositionsRequest request) {
+        List<CompletableFuture<String>> refusals = applyCommands(request);
+        if (request.hasGroup() && !refusals.isEmpty()) {
+            return refusals.get(0)
+                    .thenApply(refusal -> describeGroups(peerSite, request).toBuilder()
+                            .setError(refusal)
+                            .setCommandsStored(refusal.isEmpty())
+                            .build());
+        }
         PositionsResponse response = describeGroups(peerSite, request);
         return peerSite.equals(site)
                 ? CompletableFuture.completedFuture(response)
                 : sourceInspector.inspectGroups(peerSite, response, this::listPositions);
+    }
+
+    /** Returns the result of each shard of this worker that the commands of {@code request} concern. */
+    private List<CompletableFuture<String>> applyCommands(PositionsRequest request) {
+        int shardCount = Math.max(1, mirror.getOwners(site).size());
+        Map<Integer, List<GroupCommand>> commandsByShard = request.getCommandsList().stream()
+                .collect(Collectors.groupingBy(
+                        command -> ClampedPosition.getGroupPartition(command.getGroup(), shardCount)));
+        List<CompletableFuture<String>> results = new ArrayList<>();
+        for (PositionShard shard : mirror.getRunningShards()) {
+            List<GroupCommand> commands = commandsByShard.get(shard.id.index());
+            if (commands != null) {
+                results.add(shard.engine.applyCommands(commands, request.getTopicPattern()));
+            }
+        }
+        return results;
     }
 
     private List<GroupSummary.Position> listPositions(String group) {
@@ -328,7 +356,9 @@ final class PositionsServer implements Requests.Handler {
             PositionsRequest request,
             BiFunction<HostPort, byte[], CompletableFuture<byte[]>> sendRequest) {
         PositionsRequest.Builder forwarded = request.toBuilder().setForwarded(true);
-        byte[] bytes = (name.equals(site) ? forwarded : forwarded.clearResolveGroups())
+        byte[] bytes = (name.equals(site)
+                        ? forwarded
+                        : forwarded.clearResolveGroups().clearCommands())
                 .build()
                 .toByteArray();
         List<WorkerInfo> owners = mirror.getOwners(name);
@@ -347,6 +377,7 @@ final class PositionsServer implements Requests.Handler {
                 .addSites(name)
                 .addAllCompleteSites(complete ? List.of(name) : List.of())
                 .setError(merged.getError())
+                .setCommandsStored(merged.getCommandsStored())
                 .addAllRequiredPageCounts(merged.getRequiredPageCountsList())
                 .addAllCopyReaders(merged.getCopyReadersList().stream()
                         .filter(readers -> readers.getSite().equals(name)

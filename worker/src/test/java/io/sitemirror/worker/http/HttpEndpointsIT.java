@@ -9,6 +9,7 @@ import io.sitemirror.worker.coordination.SiteAssignment;
 import io.sitemirror.worker.coordination.WorkerInfo;
 import io.sitemirror.worker.position.query.FailoverReport;
 import io.sitemirror.worker.position.query.FailoverRun;
+import io.sitemirror.worker.position.query.MoveRequest;
 import io.sitemirror.worker.proto.PositionsResponse;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.status.CatchUpStatus;
@@ -67,7 +68,8 @@ class HttpEndpointsIT {
 
     private final ProblemRegistry problems = new ProblemRegistry();
     private final Membership membership = new StaticMembership("harbor", SELF);
-    private volatile HttpEndpoints.GroupReadiness groupReadiness = groups -> createReport("billing", groups.toString());
+    private volatile HttpEndpoints.GroupReadiness groupReadiness =
+            request -> createReport("billing", request.groupPattern());
     private HttpEndpoints endpoints;
 
     @BeforeEach
@@ -83,7 +85,7 @@ class HttpEndpointsIT {
         endpoints.serve(
                 status,
                 groupId -> new Table(List.of("Group"), List.of(List.of(groupId))),
-                groups -> groupReadiness.checkGroups(groups));
+                request -> groupReadiness.checkGroups(request));
         problems.countLostOffsets("offsets_deleted", 1);
         problems.reportDataLoss("offsets_deleted", "north.orders-0", "Deleted.", "Raise the retention.");
         problems.report("partition_blocked", "<img src=x>-0", "Too large.", "Raise the limit.");
@@ -147,13 +149,13 @@ class HttpEndpointsIT {
     /** Each query takes 200 ms, and the odd groups are pending. */
     @Test
     void concurrentStartGatesGetTheAnswersOfTheirOwnGroups() throws Exception {
-        groupReadiness = groups -> {
+        groupReadiness = request -> {
             Thread.sleep(200);
             return new FailoverReport(
                     "harbor",
                     List.of("east"),
                     IntStream.range(0, 100)
-                            .filter(index -> groups.matches("app." + index))
+                            .filter(index -> ("app." + index).matches(request.groupPattern()))
                             .mapToObj(index -> createReport("app." + index, index % 2 == 0 ? "EXACT" : "PENDING")
                                     .groups()
                                     .get(0))
@@ -260,7 +262,8 @@ class HttpEndpointsIT {
                     .putPositionCounts(state, 1)
                     .putAgeMs("east", 60_000);
         }
-        return new FailoverRun(group, "harbor", null).applyResponse(response.build(), 0, Long.MAX_VALUE);
+        return new FailoverRun("harbor", MoveRequest.createPreview(group))
+                .applyResponse(response.build(), 0, Long.MAX_VALUE);
     }
 
     private void assignWorker() {

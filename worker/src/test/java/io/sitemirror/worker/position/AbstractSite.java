@@ -24,6 +24,7 @@ import io.sitemirror.worker.testing.StaticMembership;
 import io.sitemirror.worker.topic.TopicCatalog;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
@@ -70,6 +71,10 @@ abstract class AbstractSite {
     }
 
     final String name;
+
+    /** By origin, the time since which a scenario lets its copies lag. The others are current. */
+    final Map<String, Long> completeUntilMs = new HashMap<>();
+
     final SimulatedCluster cluster;
     final SimulatedGroupCoordinator coordinator;
     final ObservableValue<TopicCatalog> catalog = new ObservableValue<>(TopicCatalog.NOT_LOADED);
@@ -177,6 +182,14 @@ abstract class AbstractSite {
                 .flatMap(worker -> worker.mirror.getRunningShards().stream())
                 .flatMap(shard -> Stream.ofNullable(HeldPosition.find(shard.engine, group, partition)))
                 .toList();
+    }
+
+    /** Returns the lag that {@code status} would report for each origin. */
+    Map<String, Long> findLagsMs() {
+        long nowMs = mesh.simulation.getCurrentTimeMillis();
+        return mesh.sites.stream()
+                .collect(Collectors.toMap(
+                        site -> site.name, site -> nowMs - completeUntilMs.getOrDefault(site.name, nowMs)));
     }
 
     /** Omits {@code position_rewound}, which follows every rewind. */

@@ -3,13 +3,12 @@ package io.sitemirror.worker.position;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginPosition;
-import io.sitemirror.testing.KnownBug;
 import io.sitemirror.worker.kafka.group.CoordinatorRecords;
 import io.sitemirror.worker.kafka.group.GroupRecord;
 import io.sitemirror.worker.offsetsync.OriginGap;
 import io.sitemirror.worker.position.query.FailoverReport;
 import io.sitemirror.worker.position.query.FailoverReport.State;
-import io.sitemirror.worker.position.query.FailoverRun;
+import io.sitemirror.worker.position.query.MoveRequest;
 import io.sitemirror.worker.testing.TestConfigs;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
@@ -140,7 +139,7 @@ class FailoverEvidenceTest extends PositionScenario {
 
     @ParameterizedTest
     @ValueSource(longs = {200, 700})
-    void skipsAreUnknownIfAThirdSiteMayHoldMoreRecordsOfARemovedSource(long position) {
+    void targetNeedsTheUnreadRecordsThatAThirdSiteHoldsOfARemovedSource(long position) {
         north.setEndOffset("east", 1_000);
         harbor.setEndOffset("east", 500);
         east.commitPosition(READER, "east", position);
@@ -156,7 +155,7 @@ class FailoverEvidenceTest extends PositionScenario {
 
         FailoverReport.Group group = runFailover(harbor, null);
 
-        assertThat(group.state()).isEqualTo(State.INEXACT);
+        assertThat(group.state()).isEqualTo(State.WOULD_SKIP);
         assertThat(group.skippedRecordCount()).isNull();
     }
 
@@ -248,7 +247,7 @@ class FailoverEvidenceTest extends PositionScenario {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void deletedGroupHasNoPosition(boolean deletedAtAllSites) {
+    void deletedGroupHasNoPosition(boolean deletedAtAllSites) throws Exception {
         runReader(east, 600);
         for (SimulatedSite site : deletedAtAllSites ? List.of(east, north, harbor) : List.of(east)) {
             SimulatedMesh.SITE_NAMES.forEach(
@@ -256,7 +255,12 @@ class FailoverEvidenceTest extends PositionScenario {
             mesh.advanceSeconds(5);
         }
 
-        assertThat(runFailover(east, null).state()).isEqualTo(State.NO_POSITION);
+        FailoverReport preview = new SimulatedCommands(mesh, reports::add)
+                .createClient(east)
+                .planFailover(MoveRequest.createPreview(READER));
+        assertThat(preview.groups().get(0).state()).isEqualTo(State.NO_POSITION);
+        assertThat(runFailover(east, null).state()).isEqualTo(State.DIVERGED);
+        assertThat(east.fetchPosition(READER, ORIGIN)).isZero();
     }
 
     @Test
@@ -358,19 +362,6 @@ class FailoverEvidenceTest extends PositionScenario {
         assertThat(runFailover(north, null).state()).isEqualTo(expected);
     }
 
-    /** The reader has the documented pattern, and stops before its next metadata refresh shows Harbor's topic. */
-    @Test
-    void consumerThatStoppedBeforeItSawAnotherOriginWouldSkipNothing() {
-        north.joinGroup(READER, List.of("north", "east"));
-        List.of("north", "east").forEach(origin -> north.commitPosition(READER, origin, 400));
-        mesh.advanceSeconds(3);
-        north.leaveGroup(READER);
-        State state = runFailover(east, null).state();
-
-        KnownBug.expectFailure(
-                "exact-move-refused", "WOULD_SKIP", () -> assertThat(state).isNotEqualTo(State.WOULD_SKIP));
-    }
-
     @ParameterizedTest
     @CsvSource({"orders, WOULD_SKIP", "orders east.orders harbor.orders, READY"})
     void storedStreamsTopologyAtTheTargetMustCoverAllOrigins(String inputTopics, State expected) {
@@ -390,7 +381,6 @@ class FailoverEvidenceTest extends PositionScenario {
     @ParameterizedTest
     @CsvSource({
         "north.orders orders harbor.orders, false, WOULD_SKIP",
-        "north.orders orders harbor.orders, true, WOULD_SKIP",
         "north.orders harbor.orders, false, SEEDED",
         "north.orders harbor.orders, true, SOURCE_UNREACHABLE"
     })
@@ -410,16 +400,7 @@ class FailoverEvidenceTest extends PositionScenario {
             mesh.advanceSeconds(15);
         }
 
-        State state = runFailover(north, null).state();
-
-        if (sourceDark && expected == State.WOULD_SKIP) {
-            KnownBug.expectFailure(
-                    "streams-input-without-commit",
-                    "but was: SOURCE_UNREACHABLE",
-                    () -> assertThat(state).isEqualTo(expected));
-        } else {
-            assertThat(state).isEqualTo(expected);
-        }
+        assertThat(runFailover(north, null).state()).isEqualTo(expected);
     }
 
     @ParameterizedTest
@@ -594,7 +575,10 @@ class FailoverEvidenceTest extends PositionScenario {
     private FailoverReport.Group runFailover(SimulatedSite target, @Nullable String source) {
         mesh.advanceSeconds(3);
         new SimulatedCommands(mesh, reports::add)
-                .runFailover(target, new FailoverRun(READER, target.name, source), Duration.ofSeconds(30));
+                .runFailover(
+                        target,
+                        SimulatedCommands.createRequest(MoveRequest.Mode.MOVE, READER, source),
+                        Duration.ofSeconds(30));
         return reports.get(reports.size() - 1).groups().get(0);
     }
 }

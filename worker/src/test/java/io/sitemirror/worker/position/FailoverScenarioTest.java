@@ -2,10 +2,10 @@ package io.sitemirror.worker.position;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sitemirror.worker.position.query.FailoverAssessment;
 import io.sitemirror.worker.position.query.FailoverReport;
 import io.sitemirror.worker.position.query.FailoverReport.State;
 import io.sitemirror.worker.position.query.FailoverRun;
+import io.sitemirror.worker.position.query.MoveRequest;
 import io.sitemirror.worker.proto.GroupSummary;
 import io.sitemirror.worker.proto.PositionsRequest;
 import io.sitemirror.worker.proto.PositionsResponse;
@@ -228,7 +228,7 @@ class FailoverScenarioTest {
 
     @Test
     void resolvingAConflictIsNoSuccess() {
-        FailoverRun run = new FailoverRun(GROUP, "east", null);
+        FailoverRun run = new FailoverRun("east", SimulatedCommands.createRequest(MoveRequest.Mode.MOVE, GROUP, null));
         GroupSummary.Builder summary =
                 GroupSummary.newBuilder().setSite("east").setGroup(GROUP).putPositionCounts("LOCAL", 1);
         PositionsResponse.Builder response =
@@ -254,7 +254,7 @@ class FailoverScenarioTest {
                 .build();
 
         FailoverReport report =
-                new FailoverAssessment(response, "east", null, 0, Long.MAX_VALUE, SITES, Set.of()).createReport();
+                new FailoverRun("east", MoveRequest.createPreview(GROUP)).applyResponse(response, 0, Long.MAX_VALUE);
         assertThat(report.isReady()).isFalse();
         assertThat(report.groups().get(0).skippedRecordCount()).isNull();
     }
@@ -335,8 +335,9 @@ class FailoverScenarioTest {
     }
 
     @Test
-    void ignoresActivityAtSitesOtherThanTheNamedSource() {
-        assertThat(assessGroup("harbor").activeSites()).isEmpty();
+    void groupThatRunsAtAnotherSiteThanTheNamedSourceCannotStart() {
+        assertThat(assessGroup("harbor").state()).isEqualTo(State.ACTIVE_AT_SOURCE);
+        assertThat(assessGroup("harbor").activeSites()).containsExactly("north");
         assertThat(assessGroup("north").activeSites()).containsExactly("north");
     }
 
@@ -357,8 +358,9 @@ class FailoverScenarioTest {
             response.addCompleteSites(site.name);
             response.addAllGroups(site.queryShards("east", PositionsRequest.getDefaultInstance()));
         });
-        return new FailoverAssessment(response.build(), "east", source, 0, Long.MAX_VALUE, answeredSites, Set.of())
-                .createReport()
-                .groups();
+        FailoverRun run =
+                new FailoverRun("east", SimulatedCommands.createRequest(MoveRequest.Mode.PREVIEW, ".*", source));
+        run.applyResponse(response.clone().addAllCompleteSites(answeredSites).build(), 0, Long.MAX_VALUE);
+        return run.applyResponse(response.build(), 0, Long.MAX_VALUE).groups();
     }
 }

@@ -11,6 +11,7 @@ import io.sitemirror.worker.offsetsync.map.OffsetMap;
 import io.sitemirror.worker.offsetsync.map.OffsetMapBuilder;
 import io.sitemirror.worker.position.query.FailoverReport;
 import io.sitemirror.worker.position.query.FailoverRun;
+import io.sitemirror.worker.position.query.MoveRequest;
 import io.sitemirror.worker.proto.GroupSummary;
 import io.sitemirror.worker.proto.PositionsResponse;
 import io.sitemirror.worker.status.ProblemRegistry;
@@ -73,7 +74,7 @@ class ForeignRecordInspectorTest {
                         .putPositionCounts("EXACT", 1)
                         .putAgeMs("east", 0))
                 .build();
-        assertThat(new FailoverRun("billing", "north", null)
+        assertThat(new FailoverRun("north", MoveRequest.createPreview("billing"))
                         .applyResponse(response, 0, Long.MAX_VALUE)
                         .groups())
                 .singleElement()

@@ -2,8 +2,8 @@ package io.sitemirror.worker.position;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sitemirror.worker.config.NamePattern;
 import io.sitemirror.worker.position.query.FailoverReport;
+import io.sitemirror.worker.position.query.MoveRequest;
 import io.sitemirror.worker.proto.PositionsRequest;
 import io.sitemirror.worker.proto.PositionsResponse;
 import java.util.List;
@@ -35,7 +35,8 @@ class LargeQueryTest {
                         .setGroupPattern("group-.*")
                         .setPageCount(1)
                         .build());
-        FailoverReport report = commands.createClient(east).planFailover(new NamePattern("group-.*"), null);
+        FailoverReport report = commands.createClient(east)
+                .planFailover(SimulatedCommands.createRequest(MoveRequest.Mode.PREVIEW, "group-.*", null));
 
         assertThat(firstPage.getGroupsCount()).isZero();
         assertThat(firstPage.getRequiredPageCountsList()).isNotEmpty().allMatch(count -> count > 1);

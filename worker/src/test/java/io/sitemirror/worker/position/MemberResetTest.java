@@ -6,7 +6,6 @@ import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.kafka.group.GroupRecord;
 import io.sitemirror.worker.position.query.FailoverReport;
 import io.sitemirror.worker.position.query.FailoverReport.State;
-import io.sitemirror.worker.position.query.FailoverRun;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -157,8 +156,7 @@ class MemberResetTest extends CommitScenario {
 
     private State runFailoverToEast() {
         List<FailoverReport> reports = new ArrayList<>();
-        new SimulatedCommands(mesh, reports::add)
-                .runFailover(east, new FailoverRun(GROUP, east.name, null), Duration.ofSeconds(30));
+        new SimulatedCommands(mesh, reports::add).runFailover(east, GROUP, Duration.ofSeconds(30));
         return reports.get(reports.size() - 1).groups().get(0).state();
     }
 }

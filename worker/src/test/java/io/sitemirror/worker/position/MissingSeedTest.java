@@ -3,7 +3,7 @@ package io.sitemirror.worker.position;
 import static io.sitemirror.worker.position.SeedingTest.addCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sitemirror.worker.config.NamePattern;
+import io.sitemirror.worker.position.query.MoveRequest;
 import io.sitemirror.worker.position.session.ShardId;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
@@ -230,7 +230,7 @@ class MissingSeedTest extends CommitScenario {
         assertThat(runFailover(east, GROUP)).as("a member has seen it").isTrue();
         assertThat(new SimulatedCommands(mesh, report -> {})
                         .createClient(east)
-                        .planFailover(new NamePattern(GROUP), null)
+                        .planFailover(SimulatedCommands.createRequest(MoveRequest.Mode.START_GATE, GROUP, null))
                         .isReady())
                 .isTrue();
     }

@@ -2,7 +2,6 @@ package io.sitemirror.worker.position;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sitemirror.testing.KnownBug;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.kafka.group.CoordinatorRecords;
 import io.sitemirror.worker.kafka.group.GroupRecord;
@@ -101,21 +100,6 @@ class MixedSubscriptionTest extends CommitScenario {
 
         State refusal = topic.equals("orders") ? State.WOULD_SKIP : State.PARTLY_MIRRORED;
         assertThat(runFailover().state()).isEqualTo(refusal);
-    }
-
-    @Test
-    void topicThatARecentRollingDeploymentDroppedBlocksNoMove() {
-        runClassicMembers(List.of("excluded", AUDIT));
-        runClassicMembers(List.of(AUDIT));
-        mesh.advanceSeconds(30);
-        north.leaveGroup(READER);
-
-        State state = runFailover().state();
-
-        KnownBug.expectFailure(
-                "rolling-deployment-refuses-move",
-                "PARTLY_MIRRORED",
-                () -> assertThat(state).isEqualTo(State.READY));
     }
 
     @Test

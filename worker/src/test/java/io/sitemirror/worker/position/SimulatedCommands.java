@@ -11,6 +11,8 @@ import io.sitemirror.worker.link.Service;
 import io.sitemirror.worker.link.Transport;
 import io.sitemirror.worker.position.query.FailoverReport;
 import io.sitemirror.worker.position.query.FailoverRun;
+import io.sitemirror.worker.position.query.MoveRequest;
+import io.sitemirror.worker.position.query.PollingClock;
 import io.sitemirror.worker.position.query.PositionsClient;
 import io.sitemirror.worker.position.wire.MessageCompression;
 import io.sitemirror.worker.proto.GroupSummary;
@@ -27,6 +29,7 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the logic of the {@code positions} and {@code failover} commands in virtual time, which each call advances. */
 record SimulatedCommands(AbstractMesh<?> mesh, Consumer<FailoverReport> onReport) {
@@ -40,12 +43,18 @@ record SimulatedCommands(AbstractMesh<?> mesh, Consumer<FailoverReport> onReport
                 .findFirst();
     }
 
-    /** Returns whether the command exits with 0. */
-    boolean runFailover(AbstractSite target, String group, Duration timeout) {
-        return runFailover(target, new FailoverRun(group, target.name, null), timeout);
+    /** Returns the arguments of an operator who knows that the groups read at the target what they have read so far. */
+    static MoveRequest createRequest(MoveRequest.Mode mode, String groupPattern, @Nullable String source) {
+        return new MoveRequest(mode, groupPattern, source, null, Set.of(FailoverReport.State.SUBSCRIPTION_UNKNOWN));
     }
 
-    boolean runFailover(AbstractSite target, FailoverRun run, Duration timeout) {
+    /** Returns whether the command exits with 0. */
+    boolean runFailover(AbstractSite target, String group, Duration timeout) {
+        return runFailover(target, createRequest(MoveRequest.Mode.MOVE, group, null), timeout);
+    }
+
+    boolean runFailover(AbstractSite target, MoveRequest request, Duration timeout) {
+        FailoverRun run = new FailoverRun(target.name, request);
         long startMs = mesh.simulation.getCurrentTimeMillis();
 
         while (mesh.simulation.getCurrentTimeMillis() - startMs < timeout.toMillis()) {
@@ -58,6 +67,7 @@ record SimulatedCommands(AbstractMesh<?> mesh, Consumer<FailoverReport> onReport
                 response = sendRequest(target, run.createRequest());
             }
             if (response.getCompleteSitesList().contains(target.name)) {
+                run.setLags(target.findLagsMs());
                 FailoverReport report =
                         run.applyResponse(response, mesh.simulation.getCurrentTimeMillis() - queryMs, elapsedMs);
                 onReport.accept(report);
@@ -87,7 +97,18 @@ record SimulatedCommands(AbstractMesh<?> mesh, Consumer<FailoverReport> onReport
         return new PositionsClient(
                 transport,
                 site.name,
-                List.of(site.workers.get(0).membership.getSelf().address()));
+                List.of(site.workers.get(0).membership.getSelf().address()),
+                new PollingClock() {
+                    @Override
+                    public long getMonotonicTimeMs() {
+                        return Duration.ofNanos(mesh.simulation.getNanoTime()).toMillis();
+                    }
+
+                    @Override
+                    public void sleep(long durationMs) {
+                        mesh.simulation.advanceTime(Duration.ofMillis(durationMs));
+                    }
+                });
     }
 
     private record ClientConnection(SimulatedCommands commands, AbstractSite site, ConnectionHandler handler)
@@ -103,7 +124,7 @@ record SimulatedCommands(AbstractMesh<?> mesh, Consumer<FailoverReport> onReport
                 PositionsResponse response =
                         commands.sendRequest(site, PositionsRequest.parseFrom(ByteBufUtil.getBytes(message)));
                 handler.onMessage(Unpooled.wrappedBuffer(MessageCompression.compress(response)));
-            } catch (IOException e) {
+            } catch (IOException | RuntimeException e) {
                 handler.onClose(e);
             } finally {
                 message.release();
@@ -129,6 +150,9 @@ record SimulatedCommands(AbstractMesh<?> mesh, Consumer<FailoverReport> onReport
             }
             responses.put(site, PositionsResponse.newBuilder());
             for (AbstractSite.Worker worker : site.workers) {
+                PositionsRequest.Builder forwarded = site.equals(local)
+                        ? request.toBuilder()
+                        : request.toBuilder().clearResolveGroups().clearCommands();
                 Connection[] connection = new Connection[1];
                 connection[0] = transport.connect(
                         site.name,
@@ -151,7 +175,7 @@ record SimulatedCommands(AbstractMesh<?> mesh, Consumer<FailoverReport> onReport
                             }
                         });
                 pending.add(connection[0]);
-                connection[0].send(request.toBuilder().setForwarded(true).build());
+                connection[0].send(forwarded.setForwarded(true).build());
             }
         }
         for (int step = 0; step < 400 && !pending.isEmpty(); step++) {

@@ -266,7 +266,7 @@ final class SimulatedSite extends AbstractSite {
     /** Returns the origin offset at which a consumer would start here, or -1. */
     long fetchPosition(String group, String origin) {
         GroupRecord.OffsetCommit commit = coordinator.fetchOffset(group, getPartition(origin));
-        return commit == null ? -1 : commit.offset() - getShift(origin);
+        return commit == null || commit.offset() == -1 ? -1 : commit.offset() - getShift(origin);
     }
 
     long joinGroup(String group, List<String> origins) {

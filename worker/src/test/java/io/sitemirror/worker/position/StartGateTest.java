@@ -3,8 +3,8 @@ package io.sitemirror.worker.position;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginPartition;
-import io.sitemirror.worker.config.NamePattern;
 import io.sitemirror.worker.position.query.FailoverReport.State;
+import io.sitemirror.worker.position.query.MoveRequest;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -124,7 +124,7 @@ class StartGateTest {
     private State queryState(CopyingSite target) throws IOException, InterruptedException {
         return new SimulatedCommands(mesh)
                 .createClient(target)
-                .planFailover(new NamePattern(GROUP), null)
+                .planFailover(SimulatedCommands.createRequest(MoveRequest.Mode.START_GATE, GROUP, null))
                 .groups()
                 .get(0)
                 .state();

@@ -15,6 +15,14 @@ import org.apache.kafka.common.TopicPartition;
 
 /** Divides the writes of one transaction into TxnOffsetCommit requests, each of which names one group. */
 final class CommitRequests {
+    /** Brokers take offset -1 for none, but the constructor refuses it. */
+    private static final OffsetAndMetadata NO_OFFSET = new OffsetAndMetadata(0) {
+        @Override
+        public long offset() {
+            return -1;
+        }
+    };
+
     private static final int RECORD_OVERHEAD = 80;
 
     private final List<List<OffsetWrite>> writesByRequest = new ArrayList<>();
@@ -97,7 +105,9 @@ final class CommitRequests {
     private static CommitPipeline.Request createRequest(List<OffsetWrite> requestWrites) {
         Map<TopicPartition, OffsetAndMetadata> offsets = new LinkedHashMap<>();
         for (OffsetWrite write : requestWrites) {
-            offsets.put(write.position().getPartition(), new OffsetAndMetadata(write.getOffset(), write.getMetadata()));
+            offsets.put(
+                    write.position().getPartition(),
+                    write.getOffset() < 0 ? NO_OFFSET : new OffsetAndMetadata(write.getOffset(), write.getMetadata()));
         }
         return new CommitPipeline.Request(requestWrites.get(0).position().getGroupName(), offsets);
     }

@@ -7,8 +7,24 @@ import java.util.Comparator;
 import java.util.List;
 
 /** Applies the explicit decisions of operators and record filters. */
-final class CommandRules {
+public final class CommandRules {
     private CommandRules() {}
+
+    /** Returns whether a {@link GroupEvent.MoveCommand} would let another site's checkpoint change the offset of {@code position}. */
+    public static boolean isProtected(Group group, Position position, LogView log) {
+        if (!group.settings.protectsOffsets()) {
+            return false;
+        }
+        List<Version> accepted = CheckpointSelector.listAcceptedVersions(group, position, log);
+        Selection selection = Selection.of(position.listVersions(), group.settings);
+        Checkpoint own = position.findConvertedCheckpoint(group.settings.site());
+        return !selection.isIndependent()
+                && position.listCheckpoints(selection.winners()).stream()
+                        .filter(other -> !accepted.contains(other.version()))
+                        .anyMatch(other -> own == null
+                                || position.lineage.lacksRewind(other.getLineage())
+                                || !log.hasReached(own.progress(), other.progress()));
+    }
 
     static void applyReset(GroupUpdate update, Position position, long timeMs) {
         if (position.hasOffset()) {
@@ -45,6 +61,14 @@ final class CommandRules {
                 position.setFlag(Flag.MOVE_ACCEPTED, true);
             }
         });
+    }
+
+    static void applySeeds(GroupUpdate update, GroupEvent.SeedCommand command) {
+        Group group = update.group;
+        if (group.facts.activeUntilMs() == 0) {
+            group.facts = group.facts.addActivity(command.timeMs(), update.settings.getRefreshIntervalMs());
+        }
+        MemberRules.addSeeds(update, new GroupEvent.SeedsSelected(command.seeds(), command.timeMs()));
     }
 
     static void applyDeletion(GroupUpdate update, long timeMs) {

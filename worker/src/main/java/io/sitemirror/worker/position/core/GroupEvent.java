@@ -158,6 +158,9 @@ public sealed interface GroupEvent {
      */
     record MoveCommand(boolean resolvesConflicts, long timeMs) implements GroupEvent {}
 
+    /** The group is about to start here with a declared subscription, also if no site has reported a commit of it. */
+    record SeedCommand(List<Seed> seeds, long timeMs) implements GroupEvent {}
+
     /** {@code failover --consistent}: the group restarts at {@code checkpoint}, an earlier one of a source. */
     record RewindCommand(TopicPartition partition, Checkpoint checkpoint, long timeMs) implements PositionEvent {}
 

@@ -122,6 +122,8 @@ public final class GroupMachine {
         } else if (event instanceof GroupEvent.MoveCommand command) {
             RemovalRules.acknowledgeDeletions(update, null);
             CommandRules.applyMove(update, command);
+        } else if (event instanceof GroupEvent.SeedCommand command) {
+            CommandRules.applySeeds(update, command);
         } else if (event instanceof GroupEvent.DeleteCommand command) {
             CommandRules.applyDeletion(update, command.timeMs());
         } else {

@@ -14,6 +14,7 @@ import io.sitemirror.worker.position.store.StoredState;
 import io.sitemirror.worker.position.wire.WireVersion;
 import io.sitemirror.worker.proto.CheckpointGeneration;
 import io.sitemirror.worker.proto.GatewayAnswer;
+import io.sitemirror.worker.proto.GroupCommand;
 import io.sitemirror.worker.proto.GroupStartQuery;
 import io.sitemirror.worker.proto.PositionsRequest;
 import io.sitemirror.worker.proto.PositionsResponse;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
@@ -142,6 +144,16 @@ public interface ShardEngine extends ShardReader.Target, StoredState, ExchangeSt
     Set<String> getGroupNames();
 
     long countMirroredGroups();
+
+    /**
+     * Applies {@code commands}, whose groups belong to this shard. The result is complete once their effects are stored. It
+     * is empty, or says why a command was refused.
+     *
+     * @param topicPattern see {@link PositionsRequest#getTopicPattern}
+     */
+    default CompletableFuture<String> applyCommands(List<GroupCommand> commands, String topicPattern) {
+        return CompletableFuture.completedFuture("This position engine takes no commands.");
+    }
 
     /** Adds the selected groups to {@code response}, after it has resolved the conflicts that the request names. */
     void describeGroups(GroupQuery query, PositionsResponse.Builder response);

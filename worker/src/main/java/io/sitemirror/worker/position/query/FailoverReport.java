@@ -1,10 +1,12 @@
 package io.sitemirror.worker.position.query;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +24,9 @@ public record FailoverReport(String target, List<String> unreachableSites, List<
             State.STATEFUL_STREAMS,
             State.WOULD_SKIP,
             State.PARTLY_MIRRORED,
-            State.DIVERGED));
+            State.DIVERGED,
+            State.OUTPUT_STRANDED,
+            State.SUBSCRIPTION_UNKNOWN));
 
     private static final Set<State> STARTABLE_STATES =
             EnumSet.of(State.SOURCE_UNREACHABLE, State.INEXACT, State.REWOUND, State.SEEDED, State.READY);
@@ -33,7 +37,7 @@ public record FailoverReport(String target, List<String> unreachableSites, List<
         SHARE_GROUP,
         /** The group consumes independently at several sites. */
         CONFLICT,
-        /** The group has members or recent commits at a source. */
+        /** The group has members or recent commits at another site. */
         ACTIVE_AT_SOURCE,
         /** The target's brokers refuse the group's positions. */
         REJECTED,
@@ -55,6 +59,10 @@ public record FailoverReport(String target, List<String> unreachableSites, List<
         CONFLICT_RESOLVED,
         /** The sites hold different records of a partition, so the move may skip or repeat records. */
         DIVERGED,
+        /** The position of a transactional job is later than the output that the target holds of an unreachable site. */
+        OUTPUT_STRANDED,
+        /** Nothing shows which partitions the group would read at the target, so the move may skip records. */
+        SUBSCRIPTION_UNKNOWN,
         /** The group can start at the target, and repeats what it processed after the last checkpoint. */
         SOURCE_UNREACHABLE,
         /** A checkpoint may precede the commit that it was converted from, so the move may repeat records. */
@@ -79,6 +87,7 @@ public record FailoverReport(String target, List<String> unreachableSites, List<
     /**
      * One group. Topics have their names at the target.
      *
+     * @param findings all causes, of which the first determines {@code state}
      * @param sources the other sites whose checkpoints are current
      * @param activeSites all sites at which the group has members or recent commits
      * @param checkpointAgeMs the highest age among the sources, or null if unknown
@@ -88,7 +97,7 @@ public record FailoverReport(String target, List<String> unreachableSites, List<
      * @param rewoundRecordCount a lower bound of the origin offsets that a rewind repeats
      * @param missingTopics topics with checkpoints for partitions that the target does not have
      * @param missedTopics topics that the group reads at a source, and that its subscription would not match here
-     * @param unverifiedTopics topics that have another name here, where brokers do not know the group's pattern
+     * @param unverifiedTopics topics of which brokers cannot confirm what the group would read here
      * @param unfinishedDeletedTopics deleted topics whose unread records a source holds and the target does not
      * @param raisedUnreadTopics topics that the group has not discovered yet, and whose first records the target lacks
      * @param topicsOutsideTopology topics that a streams group reads, and that its stored topology at the target lacks
@@ -97,6 +106,7 @@ public record FailoverReport(String target, List<String> unreachableSites, List<
     public record Group(
             String group,
             State state,
+            List<Verdict.Finding> findings,
             List<String> sources,
             List<String> activeSites,
             @Nullable Long checkpointAgeMs,
@@ -117,7 +127,16 @@ public record FailoverReport(String target, List<String> unreachableSites, List<
 
     /** Returns whether there are groups, and all can start at the target with no skip and no repeat. */
     public boolean isReady() {
-        return !groups.isEmpty() && groups.stream().allMatch(group -> group.state() == State.READY);
+        return isReady(Set.of());
+    }
+
+    /** Like {@link #isReady()}, apart from the findings of {@code acceptedStates}. */
+    public boolean isReady(Set<State> acceptedStates) {
+        return !groups.isEmpty()
+                && groups.stream()
+                        .flatMap(group -> group.findings().stream())
+                        .allMatch(finding ->
+                                acceptedStates.contains(finding.cause().getState()));
     }
 
     /**
@@ -127,29 +146,47 @@ public record FailoverReport(String target, List<String> unreachableSites, List<
      */
     public List<String> listReadinessFailures(Set<State> acceptedStates) {
         if (groups.isEmpty() && !acceptedStates.contains(State.NO_POSITION)) {
-            return List.of("No mirrored group matches the pattern." + describeDecision(State.NO_POSITION));
+            return List.of("No mirrored group matches the pattern." + describeDecision(List.of(State.NO_POSITION)));
         }
-        return selectUnreadyGroups(acceptedStates)
-                .map(group -> "Group " + group.group() + " is in state " + group.state() + "."
-                        + describeDecision(group.state()))
-                .toList();
+        List<String> failures = new ArrayList<>();
+        for (Group group : groups) {
+            List<Verdict.Finding> refusals =
+                    selectRefusals(group, acceptedStates).toList();
+            List<State> states = refusals.stream()
+                    .map(finding -> finding.cause().getState())
+                    .distinct()
+                    .toList();
+            if (!refusals.isEmpty()) {
+                failures.add("Group " + group.group() + " is in state " + states.get(0) + ". "
+                        + refusals.stream().map(Verdict.Finding::describe).collect(Collectors.joining(" "))
+                        + describeDecision(states));
+            }
+        }
+        return failures;
     }
 
     /** Returns whether waiting cannot end the readiness failures while the unreachable sites stay so. */
     public boolean needsDecision(Set<State> acceptedStates) {
-        return !unreachableSites.isEmpty()
-                && selectUnreadyGroups(acceptedStates).allMatch(group -> DECISION_STATES.contains(group.state()));
+        Set<State> states = groups.stream()
+                .flatMap(group -> selectRefusals(group, acceptedStates))
+                .map(finding -> finding.cause().getState())
+                .collect(Collectors.toSet());
+        return DECISION_STATES.containsAll(states)
+                && (!unreachableSites.isEmpty() || states.contains(State.SUBSCRIPTION_UNKNOWN));
     }
 
-    private Stream<Group> selectUnreadyGroups(Set<State> acceptedStates) {
-        return groups.stream()
-                .filter(group -> !STARTABLE_STATES.contains(group.state()) && !acceptedStates.contains(group.state()));
+    private static Stream<Verdict.Finding> selectRefusals(Group group, Set<State> acceptedStates) {
+        return group.findings().stream().filter(finding -> {
+            State state = finding.cause().getState();
+            return !STARTABLE_STATES.contains(state) && !acceptedStates.contains(state);
+        });
     }
 
-    private static String describeDecision(State state) {
-        return DECISION_STATES.contains(state)
-                ? " To start although records may be skipped, add accept="
-                        + state.name().toLowerCase(Locale.ROOT) + "."
+    private static String describeDecision(List<State> states) {
+        return DECISION_STATES.containsAll(states)
+                ? states.stream()
+                        .map(state -> state.name().toLowerCase(Locale.ROOT))
+                        .collect(Collectors.joining(",", " To start although records may be skipped, add accept=", "."))
                 : "";
     }
 

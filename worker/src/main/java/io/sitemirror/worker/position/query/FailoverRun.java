@@ -1,39 +1,55 @@
 package io.sitemirror.worker.position.query;
 
+import io.sitemirror.worker.position.query.FailoverReport.State;
+import io.sitemirror.worker.position.query.MoveAssessor.Change;
+import io.sitemirror.worker.position.query.MoveRequest.Mode;
+import io.sitemirror.worker.proto.GroupCommand;
+import io.sitemirror.worker.proto.GroupSummary;
 import io.sitemirror.worker.proto.PositionsRequest;
 import io.sitemirror.worker.proto.PositionsResponse;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Collectors;
 
-/** The state of one {@code failover} command between its queries. It does no I/O. */
+/** The state of one {@code failover} command or start gate between its queries. It does no I/O. */
 public final class FailoverRun {
     /** A source compares each of them with every group. */
     private static final int MAX_SEEDED_TOPIC_COUNT = 1_000;
 
-    private final String groupPattern;
+    /** The start gate has no authentication, so it seeds no more groups at once than its concurrent requests can name. */
+    private static final int MAX_GATE_GROUP_COUNT = 256;
+
     private final String target;
-    private final @Nullable String source;
+    private final MoveRequest request;
     private final Set<String> answeredSites = new HashSet<>();
-    private final Set<String> resolvedGroups = new HashSet<>();
+    private final Map<String, Set<Change>> changesByGroup = new HashMap<>();
     private final Set<String> seededTopics = new TreeSet<>();
-    private List<String> groupsToResolve = List.of();
+    private final List<String> groupsToResolve = new ArrayList<>();
+    private final List<GroupCommand> commands = new ArrayList<>();
+    private Map<String, Long> lagsMs = Map.of();
+    private boolean unknownGroupsSeeded;
     private boolean pending;
 
-    /** Starts a move from {@code source}, or from all other sites if that is null. */
-    public FailoverRun(String groupPattern, String target, @Nullable String source) {
-        this.groupPattern = groupPattern;
+    public FailoverRun(String target, MoveRequest request) {
         this.target = target;
-        this.source = source;
+        this.request = request;
     }
 
-    /** Returns the next query, which resolves the conflicts of groups that have stopped or run at the target. */
+    /** Returns the next query, with the commands that the last response has shown to be necessary. */
     public PositionsRequest createRequest() {
         return PositionsRequest.newBuilder()
-                .setGroupPattern(groupPattern)
+                .setGroupPattern(request.groupPattern())
+                .setTopicPattern(Objects.requireNonNullElse(request.topicPattern(), ""))
                 .addAllResolveGroups(groupsToResolve)
+                .addAllCommands(commands)
                 .addAllSeededTopics(seededTopics)
                 .build();
     }
@@ -57,27 +73,115 @@ public final class FailoverRun {
                 .anyMatch(summary -> answeredSites.isEmpty() || summary.getLookupPending());
     }
 
-    /** Assesses the response to the last request. The times are those of {@link FailoverAssessment}. */
+    /** Returns whether {@code response} has transactional checkpoints, whose assessment needs {@link #setLags}. */
+    public static boolean needsLags(PositionsResponse response) {
+        return response.getGroupsList().stream().anyMatch(summary -> summary.getTransactionArrivalsMsCount() > 0);
+    }
+
+    /** Sets the lag of the target's copies by origin, as measured after the next response that is applied. */
+    public void setLags(Map<String, Long> currentLagsMs) {
+        lagsMs = currentLagsMs;
+    }
+
+    /** Assesses the response to the last request. The times are those of {@link MoveSites}. */
     public FailoverReport applyResponse(PositionsResponse response, long queryMs, long elapsedMs) {
+        String source = request.source();
         if (source != null && (source.equals(target) || !response.getSitesList().contains(source))) {
             throw new IllegalArgumentException("The source must be one of " + response.getSitesList() + " other than "
                     + target + ", found '" + source + "'");
         }
         answeredSites.addAll(response.getCompleteSitesList());
-        resolvedGroups.addAll(groupsToResolve);
-        FailoverAssessment assessment =
-                new FailoverAssessment(response, target, source, queryMs, elapsedMs, answeredSites, resolvedGroups);
-        FailoverReport report = assessment.createReport();
-        groupsToResolve = assessment.findResolvableGroups(report);
+        MoveSites sites = new MoveSites(response, target, source, answeredSites, queryMs, elapsedMs);
+        recordSentCommands();
+        Map<String, List<GroupSummary>> summaries = response.getGroupsList().stream()
+                .collect(Collectors.groupingBy(GroupSummary::getGroup, TreeMap::new, Collectors.toList()));
         boolean hasNewTopics = addSeededTopics(response);
-        pending = report.groups().stream()
-                .anyMatch(group -> (group.state().isPending() && assessment.coversConflict(group))
-                        || (hasNewTopics && !group.raisedUnreadTopics().isEmpty()));
-        return report;
+        List<FailoverReport.Group> groups = new ArrayList<>();
+        summaries.forEach((group, ofGroup) -> {
+            MoveAssessor assessor =
+                    new MoveAssessor(sites, group, ofGroup, changesByGroup.getOrDefault(group, Set.of()), lagsMs);
+            groups.add(assessor.assessMove(request.acceptedStates()));
+            planCommands(group, assessor, request.mode().isMove() || summaries.size() <= MAX_GATE_GROUP_COUNT);
+        });
+        seedUnknownGroups(sites, summaries.keySet());
+        pending = hasCommands()
+                || groups.stream()
+                        .anyMatch(group -> mayImprove(group, sites)
+                                || (hasNewTopics && !group.raisedUnreadTopics().isEmpty()));
+        return new FailoverReport(target, sites.listUnreachableSources(), groups);
     }
 
-    /** Returns whether waiting could improve the state of any group in the last report. */
+    /** Returns whether a further query could improve the state of any group in the last report. */
     public boolean hasPendingGroups() {
         return pending;
+    }
+
+    /** Returns whether the next query changes a group. */
+    boolean hasCommands() {
+        return !commands.isEmpty() || !groupsToResolve.isEmpty();
+    }
+
+    private void recordSentCommands() {
+        changesByGroup.values().forEach(changes -> changes.remove(Change.SEEDED));
+        groupsToResolve.forEach(group -> recordChange(group, Change.CONFLICT_RESOLVED));
+        commands.stream()
+                .filter(command -> command.getKind() == GroupCommand.Kind.SEED)
+                .forEach(command -> recordChange(command.getGroup(), Change.SEEDED));
+        groupsToResolve.clear();
+        commands.clear();
+    }
+
+    private void planCommands(String group, MoveAssessor assessor, boolean maySeed) {
+        if (request.mode().isMove() && assessor.canResolveConflict()) {
+            groupsToResolve.add(group);
+        } else if (request.mode().isMove() && assessor.canConfirmMove()) {
+            addCommand(group, GroupCommand.Kind.MOVE);
+            if (assessor.isDeletedAtLastSite()) {
+                recordChange(group, Change.DELETION_UNDONE);
+            }
+        } else if (request.mode() == Mode.CONSISTENT_MOVE
+                && !assessor.findRewindTimesMs().isEmpty()) {
+            commands.add(GroupCommand.newBuilder()
+                    .setGroup(group)
+                    .setKind(GroupCommand.Kind.REWIND)
+                    .putAllCompleteUntilMs(assessor.findRewindTimesMs())
+                    .build());
+        } else if (request.mode() != Mode.PREVIEW
+                && maySeed
+                && assessor.needsSeeds()
+                && !changesByGroup.getOrDefault(group, Set.of()).contains(Change.SEEDED)) {
+            addCommand(group, GroupCommand.Kind.SEED);
+        }
+    }
+
+    /** A named group may have started at an unreachable site after that site's last update. */
+    private void seedUnknownGroups(MoveSites sites, Set<String> knownGroups) {
+        if (request.mode() != Mode.PREVIEW
+                && !unknownGroupsSeeded
+                && !sites.listUnreachableSources().isEmpty()) {
+            unknownGroupsSeeded = true;
+            GroupMatcher.listNamedGroups(request.groupPattern()).stream()
+                    .filter(group -> !knownGroups.contains(group))
+                    .limit(MAX_GATE_GROUP_COUNT)
+                    .forEach(group -> addCommand(group, GroupCommand.Kind.SEED));
+        }
+    }
+
+    /** With a named source, the command does not wait for what a group does at a third site. */
+    private static boolean mayImprove(FailoverReport.Group group, MoveSites sites) {
+        return group.state().isPending()
+                && group.conflictSites().stream().allMatch(sites::isInvolved)
+                && (group.state() != State.ACTIVE_AT_SOURCE
+                        || group.activeSites().stream().allMatch(sites::isInvolved));
+    }
+
+    private void addCommand(String group, GroupCommand.Kind kind) {
+        commands.add(GroupCommand.newBuilder().setGroup(group).setKind(kind).build());
+    }
+
+    private void recordChange(String group, Change change) {
+        changesByGroup
+                .computeIfAbsent(group, unused -> EnumSet.noneOf(Change.class))
+                .add(change);
     }
 }

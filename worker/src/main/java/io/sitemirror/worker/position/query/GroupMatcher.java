@@ -51,6 +51,13 @@ public final class GroupMatcher {
         return Optional.of(groupIds);
     }
 
+    /** Returns the IDs that {@code expression} names. Users rarely escape the dots of an ID, so those count as literal. */
+    static Set<String> listNamedGroups(String expression) {
+        return parseGroupIds(expression)
+                .or(() -> parseGroupIds(expression.replace(".", "[.]")))
+                .orElse(Set.of());
+    }
+
     /** Returns which of {@code names} match, or throws {@link PatternSyntaxException}. */
     public Predicate<String> selectGroups(String expression, Supplier<List<String>> names) {
         Optional<Set<String>> groupIds = parseGroupIds(expression);
@@ -72,7 +79,8 @@ public final class GroupMatcher {
         return selected::contains;
     }
 
-    private static com.google.re2j.Pattern compilePattern(String expression) {
+    /** Compiles the pattern of a request, or throws {@link PatternSyntaxException}. */
+    public static com.google.re2j.Pattern compilePattern(String expression) {
         double expansionFactor = GROUP_REPETITION
                 .matcher(expression)
                 .results()

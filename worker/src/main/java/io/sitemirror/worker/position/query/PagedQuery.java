@@ -25,10 +25,7 @@ final class PagedQuery {
         PositionsResponse.Builder merged = PositionsResponse.newBuilder();
         GroupPage page = new GroupPage(0, 1);
         while (page.index() < page.count()) {
-            PositionsResponse response = sender.sendRequest(request.toBuilder()
-                    .setPageIndex(page.index())
-                    .setPageCount(page.count())
-                    .build());
+            PositionsResponse response = sender.sendRequest(selectPage(request, page));
             int requiredCount = response.getRequiredPageCountsList().stream().reduce(0, Math::max);
             if (response.getRequiredPageCountsCount() == 0) {
                 addPage(merged, response, page);
@@ -42,6 +39,17 @@ final class PagedQuery {
             }
         }
         return merged.build();
+    }
+
+    private static PositionsRequest selectPage(PositionsRequest request, GroupPage page) {
+        return request.toBuilder()
+                .setPageIndex(page.index())
+                .setPageCount(page.count())
+                .clearCommands()
+                .addAllCommands(request.getCommandsList().stream()
+                        .filter(command -> page.contains(command.getGroup()))
+                        .toList())
+                .build();
     }
 
     /** A worker of 023d4171 describes the groups of all pages in each. */

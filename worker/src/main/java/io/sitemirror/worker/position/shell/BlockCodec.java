@@ -43,6 +43,8 @@ record BlockCodec(List<String> topics, List<VersionEntry> versions, List<Uuid> t
                 .setGroupSeeded(local.seeded);
         for (TrackedPosition position : block.positions) {
             stored.addPositions(codec.encodePosition(block.group, position.readPosition(), metadataEncoder)
+                    .addAllPipelineHistory(
+                            position.pipelineHistory == null ? List.of() : position.pipelineHistory.listValues())
                     .setAmbiguousReplayEndOffset(position.rewoundEndOffset)
                     .setLastActiveSite(!local.movedAway));
         }

@@ -61,7 +61,12 @@ final class CheckpointImporter {
         if (checkpoint == null || position == null) {
             return;
         }
-        int changes = advances.tryReceive(position, checkpoint)
+        if (checkpoint.getLineage().generation() < group.getFacts().generation()) {
+            // The sender has missed a delete-group command.
+            table.positionsToExport.add(group.factsEntry);
+        }
+        boolean advanced = advances.tryReceive(position, checkpoint);
+        int changes = advanced
                 ? GroupListener.STORE
                 : table.applyEvent(
                         group,
@@ -74,6 +79,7 @@ final class CheckpointImporter {
         }
         if ((changes & GroupListener.STORE) != 0) {
             changedPositions.add(position);
+            PipelineTracker.recordArrival(position, checkpoint, advanced);
             // A copy's offset map is loaded by its first translation, but an origin's end is looked up for every
             // advance.
             if (position.state != TranslationState.EXACT || table.getScope().isOrigin(position.partition)) {

@@ -90,6 +90,7 @@ final class FactsCodec {
                 .setSeeded(local.seeded)
                 .setHasRemovals(local.hasRemovals)
                 .setClientLeaderEpoch(group.clientLeaderEpoch)
+                .setRehearsal(group.rehearsal)
                 .setJoinTimeMs(group.joinTimeMs);
         LocalFacts.OverriddenRewind rewind = local.overriddenRewind;
         if (rewind != null) {

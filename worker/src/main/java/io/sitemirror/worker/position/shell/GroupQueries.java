@@ -31,7 +31,7 @@ record GroupQueries(GroupTable table, PositionSummary summary, PartitionView vie
         String peerSite = query.peerSite();
         PositionsRequest request = query.request();
         boolean local = peerSite.equals(scope.site());
-        Set<String> groupsToResolve = Set.copyOf(request.getResolveGroupsList());
+        Declarations declarations = new Declarations(scope, request.getTopicPattern());
         List<TrackedGroup> groups = request.hasGroup()
                 ? Stream.ofNullable(table.groups.get(request.getGroup())).toList()
                 : table.groups.values().stream()
@@ -46,7 +46,7 @@ record GroupQueries(GroupTable table, PositionSummary summary, PartitionView vie
                             .toList());
         }
         for (TrackedGroup group : groups) {
-            if (!scope.includesGroup(group.getName())) {
+            if (!scope.includesGroup(group.getName()) || group.rehearsal) {
                 continue;
             }
             if (request.getIncludeMembers() && hasVisibleMembers(group, peerSite)) {
@@ -58,10 +58,12 @@ record GroupQueries(GroupTable table, PositionSummary summary, PartitionView vie
             if ((group.getPositionCount() == 0 && !group.isShareGroup()) || !(local || isVisibleTo(group, peerSite))) {
                 continue;
             }
-            if (groupsToResolve.contains(group.getName())) {
-                table.applyEvent(group, new GroupEvent.MoveCommand(true, table.clock.getCurrentTimeMillis()));
-            }
-            GroupReading reading = new GroupReading(group, query.catalog(), view, getOffsets());
+            GroupReading reading = new GroupReading(
+                    group,
+                    query.catalog(),
+                    view,
+                    getOffsets(),
+                    declarations.findDeclaration(group.getName()).orElse(null));
             response.addGroups(
                     local
                             ? new TargetDescriber(reading, summary.inexactCommits)

@@ -1,12 +1,14 @@
 package io.sitemirror.worker.position.shell;
 
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.config.GroupSubscription;
 import io.sitemirror.worker.kafka.TopicIds;
 import io.sitemirror.worker.kafka.group.Subscription;
 import io.sitemirror.worker.offsetsync.LocalPosition;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.offsetsync.OriginGap;
 import io.sitemirror.worker.position.core.Checkpoint;
+import io.sitemirror.worker.position.core.CommandRules;
 import io.sitemirror.worker.position.core.GroupFacts;
 import io.sitemirror.worker.position.core.LocalFacts;
 import io.sitemirror.worker.position.core.OffsetPlan;
@@ -69,13 +71,20 @@ final class GroupReading {
     final LogInspector logs;
     final List<Row> rows;
     final GroupSummary.Builder summary = GroupSummary.newBuilder();
+    final Declarations.@Nullable Declaration declaration;
 
     private final TopicCatalog catalog;
     private final PartitionView view;
     private final Set<String> readTopics;
     private final Set<String> speculativeTopics = new HashSet<>();
 
-    GroupReading(TrackedGroup group, TopicCatalog catalog, PartitionView view, OffsetTranslator offsets) {
+    GroupReading(
+            TrackedGroup group,
+            TopicCatalog catalog,
+            PartitionView view,
+            OffsetTranslator offsets,
+            Declarations.@Nullable Declaration declaration) {
+        this.declaration = declaration;
         this.group = group;
         this.catalog = catalog;
         this.view = view;
@@ -111,17 +120,39 @@ final class GroupReading {
         return (subscribes() || speculativeTopics.contains(topic)) && !readTopics.contains(topic);
     }
 
+    /** Returns whether the group is declared to read the local topic {@code name}, which need not be mirrored. */
+    boolean isDeclared(String name) {
+        MirrorScope.Topic topic = scope.topics().get(name);
+        return declaration != null && declaration.originNames().test(topic == null ? name : topic.originName());
+    }
+
+    /** Returns whether the commit of another site has reached {@code checkpoint}. */
+    boolean isPassed(Row row, Checkpoint checkpoint) {
+        return row.position().listCheckpoints(row.selection().winners()).stream()
+                .anyMatch(other -> !other.getSite().equals(checkpoint.getSite())
+                        && view.select(row.tracked()).hasReached(other.progress(), checkpoint.progress()));
+    }
+
+    /** See {@link CommandRules#isProtected}. */
+    boolean isProtected(Row row) {
+        return CommandRules.isProtected(group, row.position(), view.select(row.tracked()));
+    }
+
     boolean mayHaveClientSidePattern() {
         return subscribes() && group.getFacts().patterns().isEmpty();
     }
 
     /** Returns whether members at this site have compared {@code topic} with their pattern, and have not subscribed to it. */
     boolean isUnmatched(String topic) {
+        return isUnread(topic) && isDiscovered(topic);
+    }
+
+    /** Returns whether the current or last members at this site have seen {@code topic} in their metadata. */
+    boolean isDiscovered(String topic) {
         long endMs = local.memberTopics.isEmpty() ? local.departureTimeMs : view.getCurrentTimeMs();
         long discoveryTimeMs = Math.max(group.joinTimeMs - MAX_JOIN_DURATION_MS, endMs - MAX_METADATA_AGE_MS);
         return group.joinTimeMs != 0
                 && scope.topics().containsKey(topic)
-                && isUnread(topic)
                 && group.owner.knownTopics.getCreationTimeMs(topic) < discoveryTimeMs;
     }
 
@@ -185,6 +216,9 @@ final class GroupReading {
         summary.setSite(scope.site())
                 .setGroup(group.getName())
                 .setActive(active)
+                .setGeneration(group.getFacts().generation())
+                .setHasOffsets(rows.stream().anyMatch(row -> row.position().hasOffset()))
+                .setDeclared(declaration != null)
                 .setSeedsExact(true)
                 .setWithoutLocalClients(group.clientLeaderEpoch < 0)
                 .setSubscriptionKnown(!local.runTopics.isEmpty())
@@ -315,7 +349,7 @@ final class GroupReading {
                 .build();
     }
 
-    private boolean subscribes() {
+    boolean subscribes() {
         return group.getFacts().traits().contains(GroupFacts.Trait.SUBSCRIBES);
     }
 
@@ -333,6 +367,12 @@ final class GroupReading {
     }
 
     private boolean isStatefulApplication() {
+        if (scope.groups()
+                .findSubscription(group.getName())
+                .filter(GroupSubscription::stateless)
+                .isPresent()) {
+            return false;
+        }
         // The trait outlasts the internal topics, which each reachable site looks for itself.
         return (group.getFacts().traits().contains(GroupFacts.Trait.STATEFUL_STREAMS)
                         && (view.hasUnreachableSite() || scope.streamsDetector().hasInternalTopics(group.getName())))

@@ -145,7 +145,10 @@ final class GroupTable implements GroupListener {
 
     void updateSettings(TrackedGroup group) {
         group.listTracked().forEach(position -> position.prepared = false);
-        applyEvent(group, new GroupEvent.SettingsChanged(createSettings(group.getName(), group.isShareGroup())));
+        applyEvent(
+                group,
+                new GroupEvent.SettingsChanged(
+                        createSettings(group.getName(), group.isShareGroup() || group.rehearsal)));
     }
 
     TrackedGroup getOrCreateGroup(String name) {
@@ -316,10 +319,10 @@ final class GroupTable implements GroupListener {
         group.exceededSizeLimit = description;
     }
 
-    private GroupSettings createSettings(String name, boolean shareGroup) {
+    private GroupSettings createSettings(String name, boolean excluded) {
         GroupSettings settings = new GroupSettings(
                 scope.site(),
-                scope.includesGroup(name) && !shareGroup,
+                scope.includesGroup(name) && !excluded,
                 scope.findOwner(name),
                 scope.config().listOneWayTargets(scope.site()),
                 scope.groups().maxOverlap().toMillis(),

@@ -21,6 +21,7 @@ import io.sitemirror.worker.position.wire.CheckpointDecoder;
 import io.sitemirror.worker.position.wire.WireVersion;
 import io.sitemirror.worker.proto.CheckpointGeneration;
 import io.sitemirror.worker.proto.GatewayAnswer;
+import io.sitemirror.worker.proto.GroupCommand;
 import io.sitemirror.worker.proto.GroupStartQuery;
 import io.sitemirror.worker.proto.PositionsResponse;
 import io.sitemirror.worker.proto.ReplicatedGroup;
@@ -32,6 +33,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -79,6 +81,7 @@ public final class MachineEngine implements ShardEngine {
     private final CheckpointImporter importer;
     private final GroupTimer timer;
     private final TableCodec codec;
+    private final CommandRunner commands;
     private boolean stateMissing;
     private boolean replaying = true;
 
@@ -105,6 +108,7 @@ public final class MachineEngine implements ShardEngine {
         importer = new CheckpointImporter(table, advances, offsets, planner);
         timer = new GroupTimer(table);
         codec = new TableCodec(table);
+        commands = new CommandRunner(table, summary);
     }
 
     /** Returns a copy of the position of {@code group} in {@code partition}, or null. */
@@ -159,7 +163,11 @@ public final class MachineEngine implements ShardEngine {
     public Runnable takeStoreCompletionTask() {
         Map<TrackedGroup, Integer> revisions = new LinkedHashMap<>();
         GroupTable.drainSet(table.groupsAwaitingStore).forEach(group -> revisions.put(group, group.getRevision()));
-        return () -> revisions.forEach((group, revision) -> table.applyEvent(group, new GroupEvent.Stored(revision)));
+        Runnable commandCompletion = commands.takeCompletionTask();
+        return () -> {
+            revisions.forEach((group, revision) -> table.applyEvent(group, new GroupEvent.Stored(revision)));
+            commandCompletion.run();
+        };
     }
 
     @Override
@@ -338,7 +346,15 @@ public final class MachineEngine implements ShardEngine {
     }
 
     @Override
+    public CompletableFuture<String> applyCommands(List<GroupCommand> groupCommands, String topicPattern) {
+        return commands.applyCommands(groupCommands, topicPattern);
+    }
+
+    @Override
     public void describeGroups(GroupQuery query, PositionsResponse.Builder response) {
+        query.request().getResolveGroupsList().stream()
+                .filter(query.selector())
+                .forEach(group -> commands.moveGroup(group, /* resolvesConflicts= */ true));
         new GroupQueries(table, summary, view, context).describeGroups(query, response);
     }
 

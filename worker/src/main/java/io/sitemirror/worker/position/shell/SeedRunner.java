@@ -3,8 +3,6 @@ package io.sitemirror.worker.position.shell;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import io.sitemirror.client.OriginPartition;
-import io.sitemirror.worker.config.GroupSubscription;
-import io.sitemirror.worker.config.NamePattern;
 import io.sitemirror.worker.position.core.CatalogView;
 import io.sitemirror.worker.position.core.GroupEvent;
 import io.sitemirror.worker.position.core.Seed;
@@ -50,6 +48,7 @@ final class SeedRunner implements CatalogView {
     private final SiteReachability reachability;
     private Map<String, Integer> previousPartitionCounts = Map.of();
     private Map<String, List<String>> missingTopics = Map.of();
+    private Declarations declarations;
     private int seedCount;
     private int inferredSeedCount;
     private int speculativeSeedCount;
@@ -57,6 +56,7 @@ final class SeedRunner implements CatalogView {
     SeedRunner(GroupTable table, SiteReachability reachability) {
         this.table = table;
         this.reachability = reachability;
+        declarations = new Declarations(table.getScope(), "");
     }
 
     /** Seeds the queued groups, or all if {@code outageChanged}, and passes each to {@code onSeeded}. */
@@ -69,6 +69,7 @@ final class SeedRunner implements CatalogView {
         }
         List<TrackedGroup> groups = GroupTable.drainSet(table.groupsToSeed);
         topicsByPattern.clear();
+        declarations = new Declarations(table.getScope(), "");
         groups.forEach(this::countSeeds);
         Map<TrackedGroup, List<Seed>> speculativeSeeds = new LinkedHashMap<>();
         for (TrackedGroup group : groups) {
@@ -117,18 +118,10 @@ final class SeedRunner implements CatalogView {
 
     @Override
     public @Nullable List<String> findDeclaredTopics(String group) {
-        NamePattern pattern = table.getScope()
-                .groups()
-                .findSubscription(group)
-                .map(GroupSubscription::topics)
+        return declarations
+                .findDeclaration(group)
+                .map(Declarations.Declaration::localTopics)
                 .orElse(null);
-        return pattern == null
-                ? null
-                : table.getScope().topics().entrySet().stream()
-                        .filter(entry -> pattern.matches(entry.getValue().originName()))
-                        .map(Map.Entry::getKey)
-                        .sorted()
-                        .toList();
     }
 
     @Override

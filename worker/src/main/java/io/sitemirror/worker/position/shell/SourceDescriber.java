@@ -67,6 +67,7 @@ final class SourceDescriber {
     GroupSummary describeGroup(List<String> seededTopics) {
         reading.describeActivity();
         describeSubscription();
+        describeDeclaration();
         Set<String> unmatchedTopics = new TreeSet<>();
         Set<String> unfinishedTopics = new TreeSet<>();
         for (Row row : reading.rows) {
@@ -94,6 +95,7 @@ final class SourceDescriber {
                 }
             }
             if (!addMirroredTopic(row.getPartition(), targetName)
+                    && (isReadHere(row.getTopic()) || hasRemovedSource(row))
                     && addFinalCopyEnd(row.getPartition(), reading.findStart(row), targetName)) {
                 unfinishedTopics.add(targetName);
             }
@@ -102,6 +104,7 @@ final class SourceDescriber {
             String targetName = findTargetName(partition.topic());
             if (targetName != null
                     && !addMirroredTopic(partition, targetName)
+                    && isReadHere(partition.topic())
                     && addFinalCopyEnd(partition, reading.findTopicStart(partition.topic()), targetName)) {
                 unfinishedTopics.add(targetName);
             }
@@ -111,6 +114,45 @@ final class SourceDescriber {
                 .addAllUnmatchedTopics(unmatchedTopics)
                 .addAllUnfinishedDeletedTopics(unfinishedTopics)
                 .build();
+    }
+
+    private void describeDeclaration() {
+        Declarations.Declaration declaration = reading.declaration;
+        for (String topic : declaration == null ? List.<String>of() : declaration.localTopics()) {
+            String targetName = findTargetName(topic);
+            if (targetName != null) {
+                summary.putDeclaredPartitionCounts(targetName, reading.getOriginPartitionCount(topic));
+            }
+        }
+    }
+
+    /** No site speaks for a removed one, so each describes its own copy. */
+    private boolean hasRemovedSource(Row row) {
+        return row.isCommit() && !scope.configuredSites().contains(row.tracked().source);
+    }
+
+    /** Returns whether a move must bring {@code topic} along, in which the group has committed or to which it has subscribed. */
+    private boolean isRequired(String topic) {
+        Set<String> lastTopics = reading.group.lastTopics;
+        boolean dropped = reading.declaration != null
+                && !reading.isDeclared(topic)
+                && !lastTopics.isEmpty()
+                && !lastTopics.contains(topic);
+        return !dropped && !isUnusedAlias(topic);
+    }
+
+    /** Brokers create the missing topics of a consumer that lists a topic's names at all sites. Nothing writes to those. */
+    private boolean isUnusedAlias(String name) {
+        int separatorIndex = name.indexOf('.');
+        MirrorScope.Topic topic = scope.topics().get(name);
+        return separatorIndex > 0
+                && scope.configuredSites().contains(name.substring(0, separatorIndex))
+                && local.runTopics.contains(name.substring(separatorIndex + 1))
+                && (topic == null || topic.originSite().equals(scope.site()))
+                && !scope.unadoptedCopies().contains(name)
+                && reading.rows.stream()
+                        .noneMatch(row ->
+                                row.getTopic().equals(name) && row.position().getCommittedOffset() > 0);
     }
 
     /** Returns false if the origin has deleted the partition. */
@@ -124,7 +166,7 @@ final class SourceDescriber {
 
     /** Returns whether the group has unread records after {@code start} in the copy of a deleted partition. */
     private boolean addFinalCopyEnd(TopicPartition partition, @Nullable OriginPosition start, String targetName) {
-        boolean unfinished = isReadHere(partition.topic()) && reading.hasUnreadRecords(partition, start);
+        boolean unfinished = reading.hasUnreadRecords(partition, start);
         if (unfinished) {
             reading.addFinalCopyEnd(partition, targetName);
         }
@@ -176,6 +218,7 @@ final class SourceDescriber {
                     lastPatterns.stream().anyMatch(pattern -> pattern.matches(topic)) ? lastPatterns : runPatterns;
             String targetName = findTargetName(topic);
             if (targetName == null
+                    || !isRequired(topic)
                     || currentTopics.contains(targetName)
                     || reading.group.lastTopics.contains(targetName)
                     || patterns.stream().anyMatch(pattern -> pattern.matches(targetName))) {
@@ -185,10 +228,15 @@ final class SourceDescriber {
             List<String> otherOrigins = scope.findNamesakes(topic).stream()
                     .filter(name -> !name.equals(topic))
                     .toList();
-            boolean readsAllOrigins = otherOrigins.stream().allMatch(name -> readsBothTopics(topic, name));
-            if (local.runTopics.contains(topic) && (hasKnownPatterns(topic, patterns) || !readsAllOrigins)) {
+            List<String> unreadOrigins = otherOrigins.stream()
+                    .filter(name -> !readsBothTopics(topic, name))
+                    .toList();
+            boolean subscribed = local.runTopics.contains(topic);
+            if (subscribed
+                    && (hasKnownPatterns(topic, patterns)
+                            || unreadOrigins.stream().anyMatch(reading::isDiscovered))) {
                 summary.addMissedTopics(targetName);
-            } else if (otherOrigins.isEmpty() || !readsAllOrigins) {
+            } else if (unreadOrigins.size() == otherOrigins.size() || (!subscribed && !unreadOrigins.isEmpty())) {
                 summary.addUnverifiedTopics(targetName);
             }
         }
@@ -210,7 +258,8 @@ final class SourceDescriber {
                 .filter(row -> row.position().hasOwnCommit())
                 .map(Row::getTopic)
                 .anyMatch(topic -> findTargetName(topic) == null
-                        && (local.runTopics.isEmpty() || local.runTopics.contains(topic)));
+                        && (local.runTopics.isEmpty() || local.runTopics.contains(topic))
+                        && isRequired(topic));
     }
 
     /** Many clients commit nothing in an idle topic. A subscription can also name a topic that does not exist. */
@@ -218,7 +267,7 @@ final class SourceDescriber {
         return local.runTopics.stream()
                 .filter(topic -> scope.topics().containsKey(topic)
                         || scope.excludedTopics().contains(topic))
-                .anyMatch(topic -> findTargetName(topic) == null);
+                .anyMatch(topic -> findTargetName(topic) == null && isRequired(topic));
     }
 
     /** A group keeps a limited number of patterns, which may lack the one that matches {@code topic}. */

@@ -5,6 +5,7 @@ import io.sitemirror.worker.kafka.group.Subscription;
 import io.sitemirror.worker.position.core.GroupEvent;
 import io.sitemirror.worker.position.core.GroupFacts;
 import io.sitemirror.worker.position.core.LocalFacts;
+import io.sitemirror.worker.position.core.PipelineHistory;
 import io.sitemirror.worker.position.core.Position;
 import io.sitemirror.worker.position.store.StateFormat;
 import io.sitemirror.worker.position.store.StateFormat.MetadataEncoder;
@@ -117,6 +118,7 @@ final class TableCodec {
         LocalFacts local = stored.facts == null ? group.readLocalFacts() : FactsCodec.decodeLocalFacts(stored.facts);
         if (stored.facts != null) {
             group.clientLeaderEpoch = stored.facts.getClientLeaderEpoch();
+            group.rehearsal = stored.facts.getRehearsal();
             group.joinTimeMs = stored.facts.getJoinTimeMs();
             group.runPatterns = Set.copyOf(stored.facts.getRunPatternsList());
         }
@@ -163,7 +165,7 @@ final class TableCodec {
                     new GroupEvent.MembersChanged(
                             memberTopics, group.findMemberPatterns(), table.clock.getCurrentTimeMillis()));
         }
-        if (group.isShareGroup()) {
+        if (group.isShareGroup() || group.rehearsal) {
             table.updateSettings(group);
         }
     }
@@ -205,6 +207,8 @@ final class TableCodec {
             }
             table.applyEvent(group, new GroupEvent.PositionLoaded(position));
             TrackedPosition tracked = table.track(group, group.findIndex(position.partition));
+            tracked.pipelineHistory =
+                    stored.getPipelineHistoryCount() == 0 ? null : new PipelineHistory(stored.getPipelineHistoryList());
             tracked.rewoundEndOffset = stored.getAmbiguousReplayEndOffset();
             group.assignBlock(tracked, blockIndex).metadataPartCount = metadataParts.size();
             if (!stored.hasState()) {

@@ -4,6 +4,7 @@ import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.offsetsync.LocalPosition;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.position.core.Checkpoint;
+import io.sitemirror.worker.position.core.GroupFacts;
 import io.sitemirror.worker.position.core.Position;
 import io.sitemirror.worker.position.model.TranslationState;
 import io.sitemirror.worker.position.shell.GroupReading.Row;
@@ -31,6 +32,7 @@ final class TargetDescriber {
     private final Map<String, Integer> firstMissingPartitions = new TreeMap<>();
     private final List<GroupSummary.Position> raisedPositions = new ArrayList<>();
     private final GroupReading reading;
+    private final SubscriptionDescriber subscription;
     private final InexactCommits inexactCommits;
     private final GroupSummary.Builder summary;
     private final MirrorScope scope;
@@ -39,6 +41,7 @@ final class TargetDescriber {
     TargetDescriber(GroupReading reading, InexactCommits inexactCommits) {
         this.inexactCommits = inexactCommits;
         this.reading = reading;
+        subscription = new SubscriptionDescriber(reading);
         summary = reading.summary;
         scope = reading.scope;
         offsets = reading.offsets;
@@ -70,7 +73,8 @@ final class TargetDescriber {
                 .forEach(partition -> countPosition(TranslationState.LOCAL));
         sources.removeAll(Set.of("", scope.site()));
         describeExclusion();
-        describeTopology();
+        subscription.describeSubscription();
+        describeDeletion();
         return summary.putAllAgeMs(agesMs)
                 .setDeletedRecordCount(countDeletedRecords())
                 .addAllSources(sources)
@@ -105,11 +109,10 @@ final class TargetDescriber {
     }
 
     private void inspectUnreadPosition(Row row) {
-        boolean matched = SeedRunner.compilePatterns(reading.group.getFacts().patterns()).stream()
-                .anyMatch(pattern -> pattern.matches(row.getTopic()));
-        if (matched && isSeedRaised(row)) {
+        if (subscription.isMatched(row.getTopic()) && isSeedRaised(row)) {
             summary.setBelowLogStart(true);
-        } else if (reading.mayHaveClientSidePattern()
+        } else if (reading.declaration == null
+                && reading.mayHaveClientSidePattern()
                 && !unmatchedTopics.contains(row.getTopic())
                 && isSeedRaised(row)) {
             raisedUnreadTopics.add(row.getTopic());
@@ -146,16 +149,28 @@ final class TargetDescriber {
         if (current != null && row.isCommit()) {
             commitSources.add(current.getSite());
             inspectCommit(row, current);
-            // No site describes the positions of a removed one, so a third site may hold a longer copy.
+            // A removed site may have had later commits.
             summary.setInexact(summary.getInexact()
                     || (deletedAtOrigin && !scope.configuredSites().contains(current.getSite())));
         }
-        // The deletion at the group's last site may have been a reset.
-        if (reading.group.getFacts().hasPendingDeletion() && row.position().hasOffset()) {
-            summary.setInexact(true);
+        if (reading.isProtected(row)) {
+            summary.setOffsetsProtected(true);
+        } else {
+            inspectTransaction(row);
         }
         if (described.getCommittedOffset() >= 0 && scope.includesPartition(partition)) {
             inspectLog(partition, described.getCommittedOffset());
+        }
+    }
+
+    private void inspectTransaction(Row row) {
+        Checkpoint transaction = PipelineTracker.findCurrentTransaction(row.tracked(), row.position());
+        if (transaction != null && scope.includesPartition(row.getPartition())) {
+            long arrivalMs = PipelineTracker.findArrivalTimeMs(row.tracked(), transaction);
+            String site = transaction.getSite();
+            summary.putTransactionArrivalsMs(
+                            site, Math.max(arrivalMs, summary.getTransactionArrivalsMsOrDefault(site, 0)))
+                    .setTimeMs(reading.group.owner.clock.getCurrentTimeMillis());
         }
     }
 
@@ -263,6 +278,27 @@ final class TargetDescriber {
                         .map(local -> local.kind() == LocalPosition.Kind.RAISED));
     }
 
+    /** A deletion where the group last ran may have been meant as a reset. One at a former site is a cleanup. */
+    private void describeDeletion() {
+        GroupFacts facts = reading.group.getFacts();
+        if (facts.hasPendingDeletion()) {
+            List<String> deletingSites = facts.deletions().counters().keySet().stream()
+                    .filter(site -> facts.deletions().getCounter(site)
+                            > facts.acknowledgedDeletions().getCounter(site))
+                    .toList();
+            summary.setDeletionPending(true)
+                    .setDeletedAtLastSite(reading.rows.stream()
+                            .flatMap(row -> row
+                                    .position()
+                                    .listCheckpoints(row.selection().winners())
+                                    .stream()
+                                    .filter(checkpoint -> deletingSites.contains(checkpoint.getSite())
+                                            && !reading.isPassed(row, checkpoint)))
+                            .findAny()
+                            .isPresent());
+        }
+    }
+
     /** No other site describes a group of which it exports nothing to this one. */
     private void describeExclusion() {
         if (GroupQueries.exportsGroup(reading.group, scope.site())) {
@@ -278,24 +314,6 @@ final class TargetDescriber {
                             !summary.getPartlyMirrored() && excluded.stream().noneMatch(scope::isCopyName))
                     .setPartlyMirrored(true);
         }
-    }
-
-    /** Adds the origins of an input that the local topology lacks. Brokers refuse to extend a topology. */
-    private void describeTopology() {
-        Set<String> inputTopics = reading.getTopologyTopics();
-        List<String> origins = inputTopics.stream()
-                .flatMap(topic -> scope.findNamesakes(topic).stream())
-                .filter(topic -> !inputTopics.contains(topic))
-                .distinct()
-                .sorted()
-                .toList();
-        summary.addAllOriginsOutsideTopology(origins);
-        origins.stream()
-                .filter(topic -> reading.rows.stream()
-                        .anyMatch(row -> row.getTopic().equals(topic)
-                                && row.isCommit()
-                                && scope.includesPartition(row.getPartition())))
-                .forEach(summary::addTopicsOutsideTopology);
     }
 
     /** Returns 0 if the count of any raised position is unknown. */

@@ -57,6 +57,9 @@ final class TrackedGroup extends Group {
     /** The broker-side patterns of all members since {@link #joinTimeMs}. */
     Set<String> runPatterns = Set.of();
 
+    /** Whether {@code rehearse} has created the group, which is then not mirrored. */
+    boolean rehearsal;
+
     /** When a local checkpoint last changed, or the group was loaded. */
     long exportNanos;
 

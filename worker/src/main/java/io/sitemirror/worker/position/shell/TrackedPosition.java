@@ -3,6 +3,7 @@ package io.sitemirror.worker.position.shell;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.position.core.FastPath;
 import io.sitemirror.worker.position.core.GroupListener;
+import io.sitemirror.worker.position.core.PipelineHistory;
 import io.sitemirror.worker.position.core.Position;
 import io.sitemirror.worker.position.model.TranslationState;
 import io.sitemirror.worker.position.session.ShardPosition;
@@ -50,6 +51,10 @@ final class TrackedPosition implements ShardPosition {
 
     /** Whether the position was prepared for the fast path since its topic or its log was last invalidated. */
     boolean prepared;
+
+    /** Null unless another site has committed the position in a transaction. */
+    @Nullable
+    PipelineHistory pipelineHistory;
 
     boolean removed;
     TranslationState state = TranslationState.NONE;

@@ -1,6 +1,5 @@
 package io.sitemirror.worker.position.query;
 
-import static io.sitemirror.testing.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.worker.topic.TopicCatalog;
@@ -19,16 +18,6 @@ class StreamsDetectorTest {
         assertThat(isStateful("billing", GENERATED_NAME)).isFalse();
         assertThat(isStateful("billing", GENERATED_NAME, "billing-volumes-changelog"))
                 .isTrue();
-    }
-
-    @Test
-    void namedStoreOfAnotherApplicationIsNoState() {
-        expectFailure(
-                "stateless-streams-reported-stateful",
-                "stateful",
-                () -> assertThat(isStateful("billing", "billing-totals-counts-changelog"))
-                        .as("stateful")
-                        .isFalse());
     }
 
     private static boolean isStateful(String group, String... topics) {

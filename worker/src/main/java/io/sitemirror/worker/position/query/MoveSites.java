@@ -1,0 +1,104 @@
+package io.sitemirror.worker.position.query;
+
+import io.sitemirror.worker.proto.CopyReaders;
+import io.sitemirror.worker.proto.GroupSummary;
+import io.sitemirror.worker.proto.PositionsResponse;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The role of each site in a move, and how it has answered one query. */
+final class MoveSites {
+    /** A source whose checkpoints are younger than this may only be replacing a worker. */
+    private static final long MIN_DARK_SOURCE_AGE_MS = 10_000;
+
+    final String target;
+
+    /** The group may have moved to a site since that became unreachable, so every site counts unless one is named. */
+    final List<String> sources;
+
+    private final List<String> allSites;
+    private final Set<String> completeSites;
+    private final Set<String> answeredSites;
+    private final Map<String, Set<String>> copyReaders;
+    private final long queryMs;
+    private final long elapsedMs;
+
+    /**
+     * Reads the sites of {@code response}.
+     *
+     * @param source the only site to move groups from, or null for all
+     * @param answeredSites the sites that have answered any query of the command
+     * @param queryMs how long the response took, which bounds the time between any two summaries
+     * @param elapsedMs the time from the start of the command to the start of the query
+     */
+    MoveSites(
+            PositionsResponse response,
+            String target,
+            @Nullable String source,
+            Set<String> answeredSites,
+            long queryMs,
+            long elapsedMs) {
+        this.target = target;
+        this.answeredSites = answeredSites;
+        this.queryMs = queryMs;
+        this.elapsedMs = elapsedMs;
+        allSites = List.copyOf(response.getSitesList());
+        completeSites = Set.copyOf(response.getCompleteSitesList());
+        sources = allSites.stream()
+                .filter(site -> source == null ? !site.equals(target) : site.equals(source))
+                .sorted()
+                .toList();
+        copyReaders = response.getCopyReadersList().stream()
+                .collect(Collectors.groupingBy(
+                        CopyReaders::getSite,
+                        Collectors.flatMapping(readers -> readers.getGroupsList().stream(), Collectors.toSet())));
+    }
+
+    boolean isConfigured(String site) {
+        return allSites.contains(site);
+    }
+
+    boolean isInvolved(String site) {
+        return site.equals(target) || sources.contains(site);
+    }
+
+    boolean isReachable(String site) {
+        return completeSites.contains(site);
+    }
+
+    List<String> listUnreachableSources() {
+        return sources.stream().filter(site -> !isReachable(site)).toList();
+    }
+
+    /** A source that stops answering during a planned move does not turn it into an unplanned one. */
+    boolean isDark(String site, GroupSummary local) {
+        return !isReachable(site)
+                && !answeredSites.contains(site)
+                && local.getAgeMsOrDefault(site, Long.MAX_VALUE) > MIN_DARK_SOURCE_AGE_MS;
+    }
+
+    /** Returns the origin of the target's {@code topic}. */
+    String findOrigin(String topic) {
+        return allSites.stream()
+                .filter(site -> topic.startsWith(site + "."))
+                .findFirst()
+                .orElse(target);
+    }
+
+    /** Returns whether the target is current as of a time after both the command's start and the last change at {@code remote}. */
+    boolean isTranslated(GroupSummary remote, GroupSummary local) {
+        return local.getAgeMsOrDefault(remote.getSite(), Long.MAX_VALUE)
+                < Math.min(elapsedMs, remote.getUnchangedMs() - queryMs);
+    }
+
+    /** Returns whether every source confirms that {@code group} has not run in a copy of the target's topics. */
+    boolean hasStayedAtTarget(String group) {
+        return sources.stream().allMatch(site -> {
+            Set<String> groups = copyReaders.get(site);
+            return isReachable(site) && groups != null && !groups.contains(group);
+        });
+    }
+}

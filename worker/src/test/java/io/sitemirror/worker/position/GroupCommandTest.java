@@ -1,0 +1,160 @@
+package io.sitemirror.worker.position;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import io.sitemirror.worker.position.query.FailoverReport;
+import io.sitemirror.worker.position.query.GroupCommandClient;
+import io.sitemirror.worker.position.query.Verdict;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The commands that state an operator's intent: {@code delete-group}, {@code reset-offsets}, {@code rehearse} and a move. */
+class GroupCommandTest extends CommitScenario {
+    private static final String TRIAL = "billing-trial";
+
+    private final List<FailoverReport> reports = new ArrayList<>();
+    private final SimulatedCommands commands = new SimulatedCommands(mesh, reports::add);
+
+    @Test
+    void deletionRemovesAllOffsetsAndTheNextRunStartsAnew() throws Exception {
+        runConsumer(north, ORIGIN, 500);
+
+        GroupCommandClient.Deletion deletion = createClient(east).deleteGroup(GROUP);
+
+        assertThat(deletion).isEqualTo(new GroupCommandClient.Deletion(List.of(), List.of()));
+        assertPositions(-1, -1, -1);
+        mesh.sites.forEach(this::restartWorkers);
+        assertPositions(-1, -1, -1);
+        runConsumer(harbor, ORIGIN, 20);
+        assertPositions(20, 20, 20);
+    }
+
+    /** After an hour, the reachable sites have dropped the group's positions. */
+    @ParameterizedTest
+    @ValueSource(ints = {10, 7_500})
+    void siteThatMissedADeletionAppliesItAtItsReturn(int outageSeconds) throws Exception {
+        mesh.isolateSite(north);
+        commitAndWait(north, 900);
+        north.stopSite();
+        mesh.advanceSeconds(15);
+
+        assertThat(createClient(east).deleteGroup(GROUP).unreachableSites()).containsExactly("north");
+        restartWorkers(east);
+        mesh.advanceSeconds(outageSeconds);
+        mesh.restoreAll();
+        mesh.advanceSeconds(30);
+
+        assertPositions(-1, -1, -1);
+    }
+
+    @Test
+    void deletionNeedsAStoppedAndKnownGroup() {
+        north.joinGroup(GROUP, ORIGINS);
+        mesh.advanceSeconds(1);
+        GroupCommandClient client = new GroupCommandClient(commands.createClient(east), Duration.ZERO);
+
+        assertThatIOException()
+                .isThrownBy(() -> client.waitUntilGroupStops(GROUP, true))
+                .withMessageContaining("north");
+        assertThatIOException().isThrownBy(() -> client.deleteGroup("absent")).withMessageContaining("absent");
+    }
+
+    /** Without the command, 100 is an idle consumer's commit. */
+    @ParameterizedTest
+    @ValueSource(longs = {50, 100, 300})
+    void resetSupersedesTheLaterCommitsOfACutOffSite(long position) throws Exception {
+        mesh.isolateSite(north);
+        commitAndWait(north, 900);
+        long offset = position + east.getShift(ORIGIN);
+        east.coordinator.resetOffset(GROUP, east.getPartition(ORIGIN), offset);
+
+        createClient(east).storeReset(GROUP, Map.of(east.getPartition(ORIGIN), offset));
+        restartWorkers(east);
+        mesh.restoreAll();
+        mesh.advanceSeconds(20);
+
+        assertPositions(position, position, position);
+    }
+
+    @Test
+    void resetOfAnOffsetThatWasNotCommittedIsRefused() {
+        GroupCommandClient client = new GroupCommandClient(commands.createClient(east), Duration.ZERO);
+
+        assertThatIOException()
+                .isThrownBy(() -> client.storeReset(GROUP, Map.of(east.getPartition(ORIGIN), 7L)))
+                .withMessageContaining("offset 7");
+    }
+
+    @Test
+    void commitsOfARehearsalReachNoOtherSiteAlsoAfterATakeover() throws Exception {
+        createClient(east).markRehearsal(TRIAL);
+        east.commitPosition(TRIAL, ORIGIN, 100);
+        createClient(east).markRehearsal(TRIAL);
+        restartWorkers(east);
+
+        east.joinGroup(TRIAL, ORIGINS);
+        east.commitPosition(TRIAL, ORIGIN, 900);
+        mesh.advanceSeconds(10);
+
+        assertThat(mesh.sites).map(site -> site.fetchPosition(TRIAL, ORIGIN)).containsExactly(-1L, 900L, -1L);
+    }
+
+    @Test
+    void mirroredGroupCannotBecomeARehearsal() {
+        assertThatIOException()
+                .isThrownBy(() -> createClient(east).markRehearsal(GROUP))
+                .withMessageContaining("in use");
+        commitAndWait(north, 200);
+        assertPositions(200, 200, 200);
+    }
+
+    @Test
+    void moveRestoresTheOffsetsThatWereCleanedUpAtAFormerSite() {
+        mesh.advanceSeconds(10);
+        commitAndWait(east, 500);
+        commitWithoutLeaderEpoch(east, 500);
+        mesh.advanceSeconds(10);
+        deleteGroup(north);
+        mesh.advanceSeconds(10);
+
+        assertThat(commands.runFailover(north, GROUP, Duration.ofSeconds(30)))
+                .as("%s", reports)
+                .isTrue();
+        assertPositions(500, 500, 500);
+    }
+
+    @Test
+    void moveAfterADeletionAtTheLastSiteIsNoSuccess() {
+        deleteGroup(north);
+
+        assertThat(commands.runFailover(east, GROUP, Duration.ofSeconds(30))).isFalse();
+        assertThat(reports.get(reports.size() - 1).groups().get(0).findings())
+                .map(Verdict.Finding::cause)
+                .containsExactly(Verdict.Cause.DELETION_UNDONE);
+    }
+
+    @Test
+    void moveBackToTheOwnerIsExact() {
+        configureGroups("owners: [{pattern: billing, site: north}]");
+        commitAndWait(east, 500);
+        mesh.advanceSeconds(10);
+        assertPositions(100, 500, 500);
+
+        assertThat(commands.runFailover(north, GROUP, Duration.ofSeconds(30))).isTrue();
+
+        assertThat(reports.get(0).groups().get(0).findings())
+                .map(Verdict.Finding::cause)
+                .contains(Verdict.Cause.OFFSETS_PROTECTED);
+        assertPositions(500, 500, 500);
+    }
+
+    private GroupCommandClient createClient(SimulatedSite site) {
+        return new GroupCommandClient(commands.createClient(site), Duration.ofSeconds(30));
+    }
+}
