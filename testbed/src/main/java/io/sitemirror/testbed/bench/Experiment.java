@@ -53,10 +53,10 @@ public final class Experiment {
     }
 
     /** A condition that a scenario waits for did not occur. */
-    private static final class StepTimeoutException extends RuntimeException {
+    public static final class StepTimeoutException extends RuntimeException {
         private static final long serialVersionUID = 1;
 
-        StepTimeoutException(String message) {
+        public StepTimeoutException(String message) {
             super(message);
         }
     }

@@ -1,5 +1,6 @@
 package io.sitemirror.testbed.chaos;
 
+import io.sitemirror.testbed.load.AdminGroup;
 import io.sitemirror.testbed.bench.Experiment;
 import io.sitemirror.testbed.launcher.Testbed;
 import io.sitemirror.testbed.load.ScriptedConsumer;
@@ -36,6 +37,10 @@ final class GroupDriver implements AutoCloseable {
 
     ScriptedTopics getTopics() {
         return group.getTopics();
+    }
+
+    AdminGroup createAdminGroup(String suffix) {
+        return group.createAdminGroup(suffix);
     }
 
     /** Creates the topic at {@code origins}, starts consuming at {@code site}, and waits for a position at every site. */

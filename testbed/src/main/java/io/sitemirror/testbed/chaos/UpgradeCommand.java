@@ -34,6 +34,10 @@ public final class UpgradeCommand implements Callable<Integer> {
     private static final Duration STALL_DETECTION =
             Duration.ofMillis(HistoryChecker.MAX_CHECKPOINT_AGE_MS + LoadOptions.COMMIT_INTERVAL_MS);
 
+    private interface ItemStep<T> {
+        void run(T item) throws InterruptedException;
+    }
+
     @Mixin
     ExperimentOptions options = new ExperimentOptions();
 
@@ -45,6 +49,7 @@ public final class UpgradeCommand implements Callable<Integer> {
 
     private final List<GroupDriver> groups = new ArrayList<>();
     private int upgradedWorkerCount;
+    private int changeRoundCount;
 
     @Override
     public Integer call() throws InterruptedException, IOException {
@@ -92,35 +97,34 @@ public final class UpgradeCommand implements Callable<Integer> {
                         createGroup(experiment, "rewinding", home),
                         createGroup(experiment, "idle", home)))
                 .toList();
-        ConcurrentSteps.runAll(siteGroups.stream()
-                .<ConcurrentSteps.Step>map(site -> site::startGroups)
-                .toList());
-        moveAllGroups(experiment, siteGroups);
+        runForEach(siteGroups, SiteGroups::startGroups);
+        moveAllGroups(experiment, siteGroups, List.of());
         List<String> sites = new ArrayList<>(Testbed.SITES);
         Collections.rotate(sites, Math.floorMod(seed, sites.size()));
         for (String site : sites) {
             for (int index = 0; index < options.getWorkerCount(); index++) {
+                List<GroupChanges> changes = startGroupChanges(experiment, siteGroups);
                 experiment.printStep(FaultContext.getLogTime() + " Upgrading worker " + index + " of " + site);
                 experiment.getTestbed().upgradeWorker(site, index);
                 upgradedWorkerCount++;
-                moveAllGroups(experiment, siteGroups);
+                moveAllGroups(experiment, siteGroups, changes);
                 if (index == 0) {
-                    injectFaults(experiment, site);
+                    injectFaults(experiment, siteGroups, site);
                 }
             }
         }
-        ConcurrentSteps.runAll(siteGroups.stream()
-                .<ConcurrentSteps.Step>map(site -> site::resumeIdleGroup)
-                .toList());
+        runForEach(siteGroups, SiteGroups::resumeIdleGroup);
     }
 
     /** Lets the site's old workers take over from its new one, and then copy a backlog, which exercises P6 and P7. */
-    private static void injectFaults(Experiment experiment, String site) throws InterruptedException {
+    private void injectFaults(Experiment experiment, List<SiteGroups> siteGroups, String site) throws InterruptedException {
         Testbed testbed = experiment.getTestbed();
         if (testbed.getOptions().workerCount() > 1) {
+            List<GroupChanges> changes = startGroupChanges(experiment, siteGroups);
             experiment.printStep(FaultContext.getLogTime() + " Killing the new worker of " + site);
             testbed.killWorker(site, 0);
             experiment.runFor(STALL_DETECTION);
+            runForEach(changes, GroupChanges::finishChanges);
             testbed.startWorkers(site);
         }
         experiment.printStep("Cutting Harbor's link for " + OUTAGE.toSeconds() + " s");
@@ -131,9 +135,31 @@ public final class UpgradeCommand implements Callable<Integer> {
         experiment.waitUntilCopiesAreCurrent();
     }
 
-    /** Moves every group to its next site, and waits until all sites are ready. */
-    private void moveAllGroups(Experiment experiment, List<SiteGroups> siteGroups) throws InterruptedException {
+    private List<GroupChanges> startGroupChanges(Experiment experiment, List<SiteGroups> siteGroups)
+            throws InterruptedException {
+        int round = changeRoundCount++;
+        List<GroupChanges> changes = siteGroups.stream()
+                .map(site -> new GroupChanges(experiment, site.idle(), site.home(), round))
+                .toList();
+        runForEach(changes, GroupChanges::prepareGroups);
+        runForEach(changes, GroupChanges::startChanges);
+        return changes;
+    }
+
+    private static <T> void runForEach(List<T> items, ItemStep<T> step) throws InterruptedException {
+        ConcurrentSteps.runAll(items.stream()
+                .<ConcurrentSteps.Step>map(item -> () -> step.run(item))
+                .toList());
+    }
+
+    /** Moves every group to its next site, finishes {@code changes}, and waits until all sites are ready. */
+    private void moveAllGroups(Experiment experiment, List<SiteGroups> siteGroups, List<GroupChanges> changes)
+            throws InterruptedException {
         List<ConcurrentSteps.Step> steps = new ArrayList<>();
+        steps.add(() -> {
+            experiment.runFor(STALL_DETECTION);
+            runForEach(changes, GroupChanges::finishChanges);
+        });
         for (SiteGroups site : siteGroups) {
             int from = (site.home() + upgradedWorkerCount) % SITES.size();
             int to = (from + 1) % SITES.size();

@@ -39,6 +39,11 @@ public final class ScriptedGroup implements AutoCloseable {
         return history;
     }
 
+    /** Returns another group on this one's topics. */
+    public AdminGroup createAdminGroup(String suffix) {
+        return new AdminGroup(context, sites, topics, groupId + "-" + suffix);
+    }
+
     /** After the group's first consumer the default reset policy applies, so that a missing position skips records. */
     public ScriptedConsumer startConsumer(int site, GroupProtocol protocol) {
         String resetPolicy = consumers.isEmpty() ? "earliest" : "latest";
