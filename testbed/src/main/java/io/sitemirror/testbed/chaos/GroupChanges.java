@@ -1,8 +1,8 @@
 package io.sitemirror.testbed.chaos;
 
-import io.sitemirror.testbed.launcher.Testbed;
 import io.sitemirror.testbed.bench.Experiment;
 import io.sitemirror.testbed.checker.HistoryChecker;
+import io.sitemirror.testbed.launcher.Testbed;
 import io.sitemirror.testbed.load.AdminGroup;
 import io.sitemirror.worker.cli.Main;
 import java.io.IOException;
@@ -103,7 +103,8 @@ final class GroupChanges {
         List<String> differences = findDifferences(group, expected);
         while (!differences.isEmpty()) {
             if (experiment.getTimeMs() >= deadlineMs) {
-                throw new Experiment.StepTimeoutException(group.getGroupId() + " has " + String.join("; ", differences));
+                throw new Experiment.StepTimeoutException(
+                        group.getGroupId() + " has " + String.join("; ", differences));
             }
             experiment.runFor(POLL_INTERVAL);
             differences = findDifferences(group, expected);
@@ -116,8 +117,8 @@ final class GroupChanges {
             int site = (home + index) % Testbed.SITES.size();
             Set<Integer> positions = group.fetchPositions(site);
             if (!positions.equals(Set.of(expected[index]))) {
-                differences.add(
-                        "the positions " + positions + " at " + Testbed.SITES.get(site) + ", expected " + expected[index]);
+                differences.add("the positions " + positions + " at " + Testbed.SITES.get(site) + ", expected "
+                        + expected[index]);
             }
         }
         return differences;

@@ -1,8 +1,8 @@
 package io.sitemirror.testbed.chaos;
 
-import io.sitemirror.testbed.load.AdminGroup;
 import io.sitemirror.testbed.bench.Experiment;
 import io.sitemirror.testbed.launcher.Testbed;
+import io.sitemirror.testbed.load.AdminGroup;
 import io.sitemirror.testbed.load.ScriptedConsumer;
 import io.sitemirror.testbed.load.ScriptedGroup;
 import io.sitemirror.testbed.load.ScriptedTopics;

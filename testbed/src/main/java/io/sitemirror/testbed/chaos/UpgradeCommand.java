@@ -117,7 +117,8 @@ public final class UpgradeCommand implements Callable<Integer> {
     }
 
     /** Lets the site's old workers take over from its new one, and then copy a backlog, which exercises P6 and P7. */
-    private void injectFaults(Experiment experiment, List<SiteGroups> siteGroups, String site) throws InterruptedException {
+    private void injectFaults(Experiment experiment, List<SiteGroups> siteGroups, String site)
+            throws InterruptedException {
         Testbed testbed = experiment.getTestbed();
         if (testbed.getOptions().workerCount() > 1) {
             List<GroupChanges> changes = startGroupChanges(experiment, siteGroups);

@@ -35,7 +35,8 @@ public final class AdminGroup {
         topics.mapPartitions(site)
                 .forEach((local, partition) ->
                         offsets.put(local, new OffsetAndMetadata(topics.getOffset(partition, site, recordCount))));
-        context.getResult(getAdmin(site).alterConsumerGroupOffsets(groupId, offsets).all(), "reset " + groupId, site);
+        context.getResult(
+                getAdmin(site).alterConsumerGroupOffsets(groupId, offsets).all(), "reset " + groupId, site);
     }
 
     public void deleteGroup(int site) throws InterruptedException {

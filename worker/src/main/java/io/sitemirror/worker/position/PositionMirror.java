@@ -37,12 +37,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
-import org.jspecify.annotations.Nullable;
 
 /** A worker's position mirroring on one scheduler: connects its shards with the assignments and the other sites. */
 final class PositionMirror {
-    private static final long DARK_SITE_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
-
     /** After a longer pause, the worker may have missed a leader change. */
     private static final long MAX_TICK_DELAY_NANOS = Duration.ofSeconds(5).toNanos();
 
@@ -246,7 +243,6 @@ final class PositionMirror {
             sources.forEach((name, source) ->
                     receivedNanos.compute(name, (key, absent) -> source.importer.getReceivedNanos(shard)));
             shard.importProgress.setReceived(receivedNanos);
-            shard.importProgress.setDarkSite(findDarkSite(receivedNanos), scheduler.getNanoTime());
         }
         supervisor.onPartitionsChanged(changedPartitions, invalidatedPartitions);
         changedPartitions.clear();
@@ -304,15 +300,6 @@ final class PositionMirror {
                     translatedNanos, overloadedShards, source.importer.getContactNanos(), scheduler.getNanoTime());
         }
         return behind;
-    }
-
-    /** Returns the one site whose checkpoints do not reach {@code shard} although all others' do, or null. */
-    private @Nullable String findDarkSite(Map<String, Long> receivedNanos) {
-        long thresholdNanos = scheduler.getNanoTime() - DARK_SITE_TIMEOUT_NANOS;
-        List<String> silentSites = sources.keySet().stream()
-                .filter(name -> receivedNanos.getOrDefault(name, Long.MIN_VALUE) < thresholdNanos)
-                .toList();
-        return sources.size() > 1 && silentSites.size() == 1 ? silentSites.get(0) : null;
     }
 
     private CheckpointStatus updateStatus(String name, Source source, List<PositionShard> shards) {

@@ -27,7 +27,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -38,9 +37,6 @@ import org.jspecify.annotations.Nullable;
  * log up to its claim, and then reads, stores and commits independently, so that a failed write stops nothing else.
  */
 public final class PositionShard implements ShardReader.Listener, ExchangeShard {
-    /** A site whose last complete import is older than this may be dark. */
-    private static final long SILENCE_TIMEOUT_MS = 6_000;
-
     private static final long EPOCH_CHECK_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
     /** Exceeds the usual time between two transactions. */
@@ -73,9 +69,6 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
     private final long startNanos;
     private Phase phase = new Loading(false, false);
     private StoredShardProgress progress = StoredShardProgress.getDefaultInstance();
-
-    /** The offset that the reader must reach before the inbox merges. It is the maximum until the broker answers. */
-    private @Nullable Long barrierOffset;
 
     private long epochCheckIndex = Long.MIN_VALUE;
     /** The local commits before this time have been passed to the converter. Replayed ones can have any age. */
@@ -141,11 +134,6 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
     @Override
     public ExchangeState getState() {
         return engine;
-    }
-
-    @Override
-    public @Nullable String getDarkSite() {
-        return importProgress.getConfirmedDarkSite(scheduler.getNanoTime());
     }
 
     @Override
@@ -224,13 +212,6 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
         }
     }
 
-    /** Returns whether received checkpoints wait only for a tick. */
-    boolean isBarrierReached() {
-        return barrierOffset != null
-                && phase instanceof Running running
-                && running.reader().getReadPosition().offset() >= barrierOffset;
-    }
-
     /**
      * Does the work that has accumulated. Translations are committed again every {@code refreshInterval}.
      *
@@ -247,10 +228,8 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
         ShardReader reader = running.reader();
         ShardCommitter committer = running.committer();
         committer.runTick(saturated, importProgress::finishTransaction);
-        updateSilentSites();
         engine.convertCommits(conversionNanos);
         conversionNanos = Math.max(conversionNanos, reader.getCaughtUpNanos());
-        boolean merged = !committer.hasTransaction() && mergeCheckpoints(reader);
         checkLeaderEpoch(reader);
         if (restartDetected
                 && loadedClampedLeaderEpoch >= 0
@@ -264,10 +243,8 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
         if (!saturated || committer.hasTransaction()) {
             continueLookups();
         }
-        if (merged) {
+        if (!committer.hasTransaction()) {
             beginTransactionIfDue(committer, refreshInterval, saturated);
-        } else if (!committer.hasTransaction()) {
-            committer.cancelPreparation();
         }
     }
 
@@ -282,9 +259,6 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
                 && (scheduler.getNanoTime() > continuityDeadlineNanos
                         || progress.getTimeMs() < siteReturnTimeMs.getAsLong())) {
             restartDetected = true;
-            if (progress.getCheckpointsReturned()) {
-                engine.recordRestart(progress.getReadLeaderEpoch());
-            }
             progress = progress.toBuilder()
                     .setRestartLeaderEpoch(leaderEpoch)
                     .setCheckpointsReturned(false)
@@ -313,9 +287,6 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
     public void onChunkApplied() {
         if (phase instanceof Running running) {
             running.committer().advanceTransaction();
-            if (isBarrierReached()) {
-                requestTick.run();
-            }
         }
     }
 
@@ -324,16 +295,6 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
             running.committer().advanceTransaction();
         }
         requestTick.run();
-    }
-
-    private void updateSilentSites() {
-        for (String site : engine.getScope().configuredSites()) {
-            long silenceMs = TimeUnit.NANOSECONDS.toMillis(scheduler.getNanoTime()
-                    - Objects.requireNonNullElse(importProgress.getTranslatedNanos(site), startNanos));
-            boolean silent = silenceMs > SILENCE_TIMEOUT_MS
-                    && !site.equals(engine.getScope().site());
-            engine.setSilence(site, silent ? silenceMs : null);
-        }
     }
 
     /** Puts a record of a new leader epoch into an idle log, or a successor would take the election for a restart. */
@@ -372,26 +333,6 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
                 : loading;
     }
 
-    /** Merges the received checkpoints, and returns false while some wait for the local commits that precede them. */
-    private boolean mergeCheckpoints(ShardReader reader) {
-        if (barrierOffset == null) {
-            boolean needsMarker = engine.queueVersions();
-            importProgress.mergeReceived(!needsMarker);
-            if (needsMarker) {
-                barrierOffset = Long.MAX_VALUE;
-                session.findOffsetsHighWatermark(offset -> {
-                    barrierOffset = offset;
-                    onChunkApplied();
-                });
-            }
-        } else if (reader.getReadPosition().offset() >= barrierOffset) {
-            barrierOffset = null;
-            engine.mergeVersions();
-            importProgress.finishBarrier();
-        }
-        return barrierOffset == null;
-    }
-
     private void beginTransactionIfDue(ShardCommitter committer, Duration refreshInterval, boolean saturated) {
         // One tick for the lookups lets a single request carry all offsets of a group.
         boolean lookupStarted = engine.takeLookupStarted();
@@ -404,14 +345,7 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
             return;
         }
         lookupNanos = scheduler.getNanoTime();
-        WriteDelay storeDelay = store.findDelay();
-        ShardEngine.PlannedWrites planned = engine.planWrites(
-                new ShardEngine.PlanningRound(
-                        refreshInterval,
-                        progress,
-                        hasImportedAllSites(),
-                        storeDelay == null ? 0 : lookupNanos - storeDelay.startNanos()),
-                clampedStore);
+        ShardEngine.PlannedWrites planned = engine.planWrites(refreshInterval, progress, clampedStore);
         importProgress.beginTransaction(planned.evaluationCount(), planned.queuedCount());
         if (planned.writes().isEmpty()) {
             importProgress.finishTransaction(true);

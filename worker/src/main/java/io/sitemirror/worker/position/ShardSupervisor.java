@@ -135,12 +135,6 @@ final class ShardSupervisor {
             tickStartNanos = startNanos;
         } else {
             saturated |= startNanos - tickStartNanos > LONG_TICK_NANOS;
-            for (Task task : tasks.values()) {
-                if (task.shard.isBarrierReached()) {
-                    task.runTick(refreshInterval, saturated);
-                    shards.add(task.shard);
-                }
-            }
         }
         long deadlineNanos = context.scheduler().getNanoTime() + SLICE_NANOS;
         while (!dueTasks.isEmpty() && context.scheduler().getNanoTime() - deadlineNanos < 0) {

@@ -32,7 +32,6 @@ class ImportProgressTest {
     /** Each transaction takes 100 positions and leaves 200 in the queue. */
     private @Nullable Long runTransaction(long index, boolean committed) {
         progress.setReceived(Map.of("north", index));
-        progress.mergeReceived(true);
         progress.beginTransaction(100 * index, 200);
         progress.finishTransaction(committed);
         return progress.getTranslatedNanos("north");

@@ -3,6 +3,7 @@ package io.sitemirror.worker.position.core;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.position.core.Position.Flag;
 import io.sitemirror.worker.position.core.Position.State;
+import java.util.Objects;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,12 @@ import org.jspecify.annotations.Nullable;
  * passed all others; every event that changes the position discards that knowledge until {@link #prepare}.
  */
 public final class FastPath {
+    /** The conversion of a commit that differs from the leading checkpoint in more than its offset. */
+    public static final long NO_ADVANCE = -1;
+
+    /** The conversion of a commit that waits for a lookup. */
+    public static final long LOOKUP_PENDING = -2;
+
     private static final int OWN_COMMIT_FLAGS = Position.toMask(Flag.USED, Flag.CONVERTED);
     private static final int TRANSLATION_FLAGS = Position.toMask(Flag.CONFIRMED, Flag.REACHED);
 
@@ -60,16 +67,8 @@ public final class FastPath {
         return group.table.getOriginEpoch(index, group.table.getLeadingSlot(index));
     }
 
-    public static long getHistoryId(Group group, int index) {
-        return group.table.getHistoryId(index, group.table.getLeadingSlot(index));
-    }
-
     public static String getMetadata(Group group, int index) {
         return group.table.getMetadata(index, group.table.getLeadingSlot(index));
-    }
-
-    public static long getTransactionTimeMs(Group group, int index) {
-        return group.table.getTransactionTimeMs(index, group.table.getLeadingSlot(index));
     }
 
     /** A commit of an application. The caller reuses one instance. See {@link GroupEvent.Committed} for the fields. */
@@ -84,11 +83,11 @@ public final class FastPath {
     }
 
     /**
-     * Applies {@link GroupEvent.Committed} and, if the offset has changed, {@link GroupEvent.Converted}. The commit must have
-     * stored state and no {@link GroupEvent.Adoption}.
+     * Applies {@link GroupEvent.Committed} and, if the offset has changed and is converted, {@link GroupEvent.Converted}. The
+     * commit must have stored state and no {@link GroupEvent.Adoption}.
      *
      * @param originOffset the commit's exact conversion, which has no gaps and the leading checkpoint's topic ID, leader
-     *     epoch and history ID; or -1 if that is not known
+     *     epoch and history ID; {@link #LOOKUP_PENDING}; or {@link #NO_ADVANCE}
      */
     public static boolean tryCommit(Group group, int index, Commit commit, long originOffset, GroupListener listener) {
         PositionTable table = group.table;
@@ -106,18 +105,19 @@ public final class FastPath {
         long offset = table.getValue(index, PositionTable.OFFSET);
         int metadataHash = commit.metadata.hashCode();
         boolean repeated = commit.offset == offset && metadataHash == table.getMetadataHash(index);
+        boolean advance = commit.offset > offset
+                && (originOffset == LOOKUP_PENDING || originOffset > table.getOriginOffset(index, slot));
         boolean resemblesReset = commit.leaderEpoch < 0 && !commit.transactional && !subscribed;
-        if (resemblesReset
-                || table.getResetCount(index) != 0
-                || !(repeated || (commit.offset > offset && originOffset > table.getOriginOffset(index, slot)))) {
+        if (!(repeated || advance)
+                || (resemblesReset
+                        ? advance && !continuesRunWithoutEpochs(group, index, commit)
+                        : table.getResetCount(index) != 0)) {
             return false;
         }
         int changes = GroupListener.STORE;
-        if (!repeated) {
-            String metadata = MetadataPolicy.selectMetadata(commit.metadata, group.settings);
-            table.setAdvance(index, slot, originOffset, metadata, commit.transactional ? commit.timestampMs : 0);
+        if (advance) {
+            changes |= applyAdvance(group, index, commit, originOffset);
             table.setMetadataHash(index, metadataHash);
-            changes |= GroupListener.EXPORT;
         } else if (!CommitRules.isRepetitionStored(
                 subscribed,
                 table.getValue(index, PositionTable.RECORD_TIMESTAMP),
@@ -132,6 +132,56 @@ public final class FastPath {
             listener.onChange(group, index, changes);
         }
         return true;
+    }
+
+    /** Returns the commit that {@link #tryCommit} has left to {@link #tryConvert}, or null. */
+    public static @Nullable PendingCommit findPendingCommit(Group group, int index) {
+        return isPrepared(group, index) ? group.table.getDetails(index).pendingCommit() : null;
+    }
+
+    /** Applies {@link GroupEvent.Converted}. {@code originOffset} is that of {@link #tryCommit}. */
+    public static boolean tryConvert(Group group, int index, long originOffset, GroupListener listener) {
+        PendingCommit commit = findPendingCommit(group, index);
+        if (commit == null || originOffset <= getOriginOffset(group, index)) {
+            return false;
+        }
+        PositionTable table = group.table;
+        table.setAdvance(
+                index,
+                table.getLeadingSlot(index),
+                originOffset,
+                commit.metadata(),
+                commit.transactional() ? commit.timestampMs() : 0);
+        table.setPendingCommit(index, null);
+        listener.onChange(group, index, GroupListener.STORE | GroupListener.EXPORT);
+        return true;
+    }
+
+    /**
+     * Returns whether {@link GroupEvent.CheckpointReceived} would change nothing and return nothing, because the position has
+     * {@code checkpoint} or, if that is {@code relayed}, an advance of it. It needs no leading checkpoint.
+     */
+    public static boolean isKnown(Group group, int index, Checkpoint checkpoint, boolean relayed) {
+        PositionTable table = group.table;
+        if (group.facts.activeUntilMs() == 0 || checkpoint.getSite().equals(group.settings.site())) {
+            return false;
+        }
+        long offset = checkpoint.progress().position().offset();
+        boolean known = false;
+        for (int slot = table.countCheckpoints(index) - 1; slot >= 0; slot--) {
+            if (table.getVersion(index, slot).site().equals(checkpoint.getSite())) {
+                long knownOffset = table.getOriginOffset(index, slot);
+                known = table.matchesTemplate(index, slot, checkpoint)
+                        && (offset == knownOffset
+                                ? table.getMetadata(index, slot).equals(checkpoint.metadata())
+                                        && table.getTransactionTimeMs(index, slot) == checkpoint.transactionTimeMs()
+                                : relayed && offset < knownOffset);
+                if (!known) {
+                    return false;
+                }
+            }
+        }
+        return known;
     }
 
     /** Applies {@link GroupEvent.CheckpointReceived} for {@code template} with the other arguments in place of its own. */
@@ -195,16 +245,70 @@ public final class FastPath {
         int changes = advance.clamped || table.findUnclampedTopicId(index) != null
                 ? GroupListener.STORE | GroupListener.STORE_UNCLAMPED
                 : GroupListener.STORE;
+        setUnclamped(table, index, advance);
+        setRecord(table, index, advance.offset, recordOffset, timestampMs);
+        table.setMetadataHash(index, advance.metadata.hashCode());
+        listener.onChange(group, index, changes);
+        return true;
+    }
+
+    /**
+     * Applies {@link GroupEvent.TranslationConfirmed} for a translation that is the committed offset, as while a clamped
+     * position waits for its copy to grow.
+     */
+    public static boolean tryKeep(Group group, int index, Advance advance, GroupListener listener) {
+        PositionTable table = group.table;
+        if (!hasLeadingTranslation(group, index)
+                || advance.offset != table.getValue(index, PositionTable.OFFSET)
+                || advance.metadata.hashCode() != table.getMetadataHash(index)) {
+            return false;
+        }
+        OriginPosition former = table.findUnclamped(index);
+        setUnclamped(table, index, advance);
+        if (!Objects.equals(former, table.findUnclamped(index))) {
+            listener.onChange(group, index, GroupListener.STORE | GroupListener.STORE_UNCLAMPED);
+        }
+        return true;
+    }
+
+    private static void setUnclamped(PositionTable table, int index, Advance advance) {
         if (advance.clamped) {
             Uuid topicId = table.getOriginId(index, table.getLeadingSlot(index));
             table.setUnclamped(index, topicId, advance.originEpoch, advance.originOffset);
         } else {
             table.clearUnclamped(index);
         }
-        setRecord(table, index, advance.offset, recordOffset, timestampMs);
-        table.setMetadataHash(index, advance.metadata.hashCode());
-        listener.onChange(group, index, changes);
-        return true;
+    }
+
+    /** Sets the checkpoint or the pending commit, and returns the work that follows. */
+    private static int applyAdvance(Group group, int index, Commit commit, long originOffset) {
+        PositionTable table = group.table;
+        String metadata = MetadataPolicy.selectMetadata(commit.metadata, group.settings);
+        if (originOffset != LOOKUP_PENDING) {
+            long transactionTimeMs = commit.transactional ? commit.timestampMs : 0;
+            table.setAdvance(index, table.getLeadingSlot(index), originOffset, metadata, transactionTimeMs);
+            return GroupListener.EXPORT;
+        }
+        table.setPendingCommit(
+                index,
+                new PendingCommit(
+                        getVersion(group, index).withRevision(0),
+                        PendingCommit.Kind.ADVANCE,
+                        commit.offset,
+                        commit.leaderEpoch,
+                        metadata,
+                        commit.timestampMs,
+                        commit.transactional));
+        return GroupListener.CONVERT;
+    }
+
+    /** Returns whether {@code commit} is certainly that of a consumer which commits no leader epochs, and no reset. */
+    private static boolean continuesRunWithoutEpochs(Group group, int index, Commit commit) {
+        PositionTable table = group.table;
+        long previousTimestampMs = table.getValue(index, PositionTable.RECORD_TIMESTAMP);
+        return table.getResetCount(index) == CommitRules.MAX_RESET_COUNT
+                && (table.countCheckpoints(index) == 1
+                        || CommitRules.hasRecentCommit(previousTimestampMs, group.settings, commit.timestampMs));
     }
 
     private static boolean hasLeadingTranslation(Group group, int index) {

@@ -306,6 +306,15 @@ final class PositionTable {
         return references[locateReference(index, DETAILS)] != null;
     }
 
+    /** Sets or, if {@code commit} is null, ends the pending commit of a row that has no other details. */
+    void setPendingCommit(int index, @Nullable PendingCommit commit) {
+        references[locateReference(index, DETAILS)] =
+                commit == null ? null : new Details(null, commit, null, null, null, null, 0, 0);
+        long packed = getValue(index, PACKED);
+        long converted = Position.toMask(Flag.CONVERTED);
+        setValue(index, PACKED, commit == null ? packed | converted : packed & ~converted);
+    }
+
     Details getDetails(int index) {
         return Objects.requireNonNullElse((Details) references[locateReference(index, DETAILS)], Details.NONE);
     }

@@ -29,7 +29,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The groups of one position shard and all decisions about them. The shard does the I/O: it reads the log into
@@ -58,17 +57,6 @@ public interface ShardEngine extends ShardReader.Target, StoredState, ExchangeSt
         }
     }
 
-    /**
-     * The conditions under which a transaction is planned.
-     *
-     * @param refreshInterval how often translations are committed again
-     * @param progress has the site's last restart
-     * @param allSitesImported whether the whole state of every other site has been translated once
-     * @param storeDelayNanos for how long a write of the state has been waiting
-     */
-    record PlanningRound(
-            Duration refreshInterval, StoredShardProgress progress, boolean allSitesImported, long storeDelayNanos) {}
-
     /** The planned {@code writes}, how many positions have ever left the queue, and how many remain in it. */
     record PlannedWrites(List<? extends OffsetWrite> writes, long evaluationCount, int queuedCount) {}
 
@@ -86,9 +74,6 @@ public interface ShardEngine extends ShardReader.Target, StoredState, ExchangeSt
     /** Sets the local brokers' {@code offsets.retention.minutes}, and how often translations are committed again. */
     void setOffsetRetention(Duration retention, Duration refreshInterval);
 
-    /** The site has restarted since the state was stored at {@code formerLeaderEpoch} of the offsets partition. */
-    default void recordRestart(int formerLeaderEpoch) {}
-
     /** Ends the replay of a takeover, and evaluates every position. */
     void finishReplay();
 
@@ -97,9 +82,6 @@ public interface ShardEngine extends ShardReader.Target, StoredState, ExchangeSt
 
     /** Updates this site's checkpoints after events other than commits. */
     void updateCheckpoints();
-
-    /** Records for how long no checkpoints of {@code site} have been imported, or null if they arrive. */
-    default void setSilence(String site, @Nullable Long silenceMs) {}
 
     /** Converts the commits that were read after {@code sinceNanos} and those that have waited, and makes the seeds. */
     void convertCommits(long sinceNanos);
@@ -110,22 +92,19 @@ public interface ShardEngine extends ShardReader.Target, StoredState, ExchangeSt
     /** Removes and returns the positions whose changes are due for export. */
     List<? extends ShardPosition> takePositionsToExport();
 
-    /** Returns whether received checkpoints wait for {@link #mergeVersions}. */
-    default boolean queueVersions() {
-        return false;
-    }
-
-    /** The reader has reached a high watermark that was requested after {@link #queueVersions}. */
-    default void mergeVersions() {}
-
     /** Returns whether a translation has begun to wait for a lookup since the last call. */
     boolean takeLookupStarted();
 
     /** Starts the lookups of up to {@code maxPositionCount} queued translations. */
     void prefetchTranslations(int maxPositionCount);
 
-    /** Evaluates queued positions until the queue is empty or one transaction is full. */
-    PlannedWrites planWrites(PlanningRound round, ClampedStore clampedStore);
+    /**
+     * Evaluates queued positions until the queue is empty or one transaction is full.
+     *
+     * @param refreshInterval how often translations are committed again
+     * @param progress has the site's last restart
+     */
+    PlannedWrites planWrites(Duration refreshInterval, StoredShardProgress progress, ClampedStore clampedStore);
 
     WritePlanner getPlanner();
 

@@ -1,7 +1,6 @@
 package io.sitemirror.worker.position.exchange;
 
 import io.sitemirror.worker.position.session.ShardId;
-import org.jspecify.annotations.Nullable;
 
 /** What the connections to other sites need of a position shard. */
 public interface ExchangeShard {
@@ -13,10 +12,6 @@ public interface ExchangeShard {
 
     /** Returns whether another site may hold checkpoints of this site that the shard has lost. */
     boolean isReturnPending();
-
-    /** Returns the only site from which no checkpoints arrive, or null. */
-    @Nullable
-    String getDarkSite();
 
     long getMaxSilenceMs();
 

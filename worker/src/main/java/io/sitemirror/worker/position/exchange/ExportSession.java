@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Serves this worker's checkpoints to one worker of another site. It queues changed positions, not their values, and
@@ -29,6 +30,9 @@ public final class ExportSession implements ConnectionHandler, ExportTarget {
 
     /** A shard that has not read to the end of its log for this long may have been fenced, and exports nothing. */
     private static final long MAX_TAIL_LAG_NANOS = Duration.ofSeconds(3).toNanos();
+
+    /** A target whose oldest import is younger has checkpoints within P5. */
+    private static final long RELAY_DELAY_NANOS = Duration.ofSeconds(3).toNanos();
 
     private static final int MIN_TABLE_SIZE_FOR_RESET = 100_000;
     private static final int MAX_SHARD_COUNT = 1 << 16;
@@ -48,7 +52,11 @@ public final class ExportSession implements ConnectionHandler, ExportTarget {
     private boolean closed;
     private long pollNanos;
     private long targetSilenceMs;
-    private String targetDarkSite = "";
+    private boolean relayDue;
+
+    /** When the target last subscribed, or resumed polling. Until then, it may have lacked only this site's updates. */
+    private long resumeNanos;
+
     private long updateNanos;
 
     public ExportSession(Connection connection, Scheduler clock, Runnable onSubscribed) {
@@ -63,12 +71,16 @@ public final class ExportSession implements ConnectionHandler, ExportTarget {
         CheckpointRequest request = CheckpointRequest.parseFrom(message.nioBuffer());
         if (request.hasSubscribe()) {
             changeSubscription(request.getSubscribe());
+            resumeNanos = clock.getNanoTime();
             onSubscribed.run();
         } else if (request.hasPoll()) {
             pollPending = true;
             targetSilenceMs = request.getMaxSilenceMs();
-            targetDarkSite = request.getDarkSite();
-            pollNanos = clock.getNanoTime();
+            long nowNanos = clock.getNanoTime();
+            resumeNanos = nowNanos - pollNanos > RELAY_DELAY_NANOS ? nowNanos : resumeNanos;
+            relayDue = TimeUnit.MILLISECONDS.toNanos(targetSilenceMs) > RELAY_DELAY_NANOS
+                    && (relayDue || nowNanos - resumeNanos > RELAY_DELAY_NANOS);
+            pollNanos = nowNanos;
         }
     }
 
@@ -123,8 +135,8 @@ public final class ExportSession implements ConnectionHandler, ExportTarget {
     }
 
     @Override
-    public String getDarkSite() {
-        return targetDarkSite;
+    public boolean isRelayDue() {
+        return relayDue;
     }
 
     /** Answers the pending poll if there are changes or the connection has been idle. */
@@ -153,11 +165,6 @@ public final class ExportSession implements ConnectionHandler, ExportTarget {
         pollPending = false;
         updateNanos = encoder.isFull() ? updateNanos : nowNanos;
         connection.send(Unpooled.wrappedBuffer(MessageCompression.compress(encoder.finishUpdate()
-                .setBypassedSite(exports.values().stream()
-                        .map(ShardExport::getBypassedSite)
-                        .filter(Objects::nonNull)
-                        .findAny()
-                        .orElse(""))
                 .setSendTimeMs(clock.getCurrentTimeMillis())
                 .setCompleteShards(ByteString.copyFrom(completeShards.toByteArray()))
                 .setCompleteAfterMs(Math.floorDiv(completeNanos - pollNanos, 1_000_000L))

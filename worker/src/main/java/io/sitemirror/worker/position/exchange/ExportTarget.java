@@ -10,12 +10,12 @@ public interface ExportTarget {
     /** Returns whether the worker may have lost checkpoints of its own site. */
     boolean isReturnRequested();
 
-    /** See {@link ExchangeState#acceptsFacts}. */
+    /** Returns false for a worker of 023d4171, which needs rows for seeds and deletions. */
     boolean acceptsFacts();
 
     /** Returns the age of the worker's oldest complete import from any site, or the maximum if it lacks one. */
     long getMaxSilenceMs();
 
-    /** Returns the only site that the worker cannot reach, or an empty string. */
-    String getDarkSite();
+    /** Returns whether the worker lacks the updates of some site, and must get them from this one. */
+    boolean isRelayDue();
 }

@@ -2,7 +2,6 @@ package io.sitemirror.worker.position.exchange;
 
 import java.util.Collections;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -11,33 +10,13 @@ import org.jspecify.annotations.Nullable;
  * time before which all of that site's commits have reached one stage of a shard.
  */
 public final class ImportProgress {
-    /** Exceeds the time between two sites' first or last checkpoints when this site itself starts or is cut off. */
-    private static final long DARK_SITE_CONFIRMATION_NANOS = TimeUnit.SECONDS.toNanos(3);
-
     private Map<String, Long> received = Map.of();
-    private Map<String, Long> awaitingMarker = Map.of();
-    private Map<String, Long> merged = Map.of();
     private Map<String, Long> queued = Map.of();
     private Map<String, Long> planned = Map.of();
     private Map<String, Long> translated = Map.of();
 
     /** The evaluation count at which everything in {@link #queued} is planned. */
     private long queueEndCount;
-
-    private @Nullable String darkSite;
-    private long darkSinceNanos;
-
-    /** Sets the only site from which no checkpoints arrive. */
-    public void setDarkSite(@Nullable String site, long nowNanos) {
-        if (!Objects.equals(site, darkSite)) {
-            darkSite = site;
-            darkSinceNanos = nowNanos;
-        }
-    }
-
-    public @Nullable String getConfirmedDarkSite(long nowNanos) {
-        return nowNanos - darkSinceNanos >= DARK_SITE_CONFIRMATION_NANOS ? darkSite : null;
-    }
 
     public void setReceived(Map<String, Long> nanosBySource) {
         received = nanosBySource;
@@ -55,14 +34,6 @@ public final class ImportProgress {
                 : TimeUnit.NANOSECONDS.toMillis(nowNanos - Collections.min(received.values()));
     }
 
-    /** Records that the received checkpoints were merged or, unless {@code allMerged}, wait for the next marker. */
-    public void mergeReceived(boolean allMerged) {
-        awaitingMarker = received;
-        if (allMerged) {
-            merged = received;
-        }
-    }
-
     /**
      * Records the start of a transaction.
      *
@@ -72,14 +43,10 @@ public final class ImportProgress {
     public void beginTransaction(long evaluationCount, int queuedCount) {
         planned = translated;
         if (queuedCount == 0 || evaluationCount >= queueEndCount) {
-            planned = queuedCount == 0 ? merged : queued;
-            queued = merged;
+            planned = queuedCount == 0 ? received : queued;
+            queued = received;
             queueEndCount = evaluationCount + queuedCount;
         }
-    }
-
-    public void finishBarrier() {
-        merged = awaitingMarker;
     }
 
     public void finishTransaction(boolean committed) {

@@ -4,7 +4,6 @@ import io.sitemirror.worker.position.session.ShardPosition;
 import io.sitemirror.worker.position.wire.CheckpointEncoder;
 import java.util.List;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /** The positions of one shard that one {@link ExportTarget} has yet to receive. */
 public interface ShardExport {
@@ -15,11 +14,6 @@ public interface ShardExport {
     void queueSnapshot(Predicate<String> groupFilter);
 
     boolean isEmpty();
-
-    /** Returns the site whose checkpoints the target must pass to {@link ExchangeState#importAdvance}, or null. */
-    default @Nullable String getBypassedSite() {
-        return null;
-    }
 
     /** Moves queued positions to {@code encoder} until that is full, and returns whether the queue was emptied. */
     boolean encodePositions(CheckpointEncoder encoder);

@@ -23,7 +23,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -37,9 +36,6 @@ import org.jspecify.annotations.Nullable;
  * starts with the full state, so a delayed update of a previous owner cannot replace a newer one.
  */
 public final class SiteImporter {
-    /** The time between a poll and its answer bounds the error of the measured difference between the sites' clocks. */
-    private static final long MAX_CLOCK_SAMPLE_NANOS = TimeUnit.SECONDS.toNanos(4);
-
     /** All commits before {@code completeNanos} have arrived for the local shards in {@code targets}. */
     private record Coverage(Map<Integer, ExchangeShard> targets, long completeNanos) {}
 
@@ -170,10 +166,6 @@ public final class SiteImporter {
             contactNanos = scheduler.getNanoTime();
             CheckpointUpdate update =
                     CheckpointUpdate.parseFrom(MessageCompression.decompress(ByteBufUtil.getBytes(message)));
-            if (update.getSendTimeMs() > 0 && contactNanos - pollNanos <= MAX_CLOCK_SAMPLE_NANOS) {
-                long offsetMs = scheduler.getCurrentTimeMillis() - update.getSendTimeMs();
-                servedTargets.forEach(target -> target.getState().setClockOffset(sourceSite, offsetMs));
-            }
             List<CheckpointDecoder.Row> rows = decoder.decodeUpdate(update);
             for (ReplicatedGroup facts : update.getFactsList()) {
                 ExchangeShard target = findTarget(facts.getGroup());
@@ -183,9 +175,7 @@ public final class SiteImporter {
             }
             for (CheckpointDecoder.Row row : rows) {
                 ExchangeShard target = findTarget(row.group());
-                if (target != null && row.checkpoint().version().site().equals(update.getBypassedSite())) {
-                    target.getState().importAdvance(sourceSite, row);
-                } else if (target != null) {
+                if (target != null) {
                     target.getState().importRow(sourceSite, row);
                 }
             }
@@ -221,8 +211,7 @@ public final class SiteImporter {
                     .setSubscribe(CheckpointRequest.Shards.newBuilder()
                             .setTargetShardCount(targetShardCount)
                             .setReturnRequested(targets.values().stream().anyMatch(ExchangeShard::isReturnPending))
-                            .setAcceptsFacts(targets.values().stream()
-                                    .anyMatch(shard -> shard.getState().acceptsFacts()))
+                            .setAcceptsFacts(true)
                             .setTargetShards(
                                     encodeBits(targets.keySet().stream().mapToInt(Integer::intValue)))
                             .setSourceShards(
@@ -235,11 +224,6 @@ public final class SiteImporter {
             pollNanos = scheduler.getNanoTime();
             connection.send(CheckpointRequest.newBuilder()
                     .setPoll(true)
-                    .setDarkSite(targets.values().stream()
-                            .map(ExchangeShard::getDarkSite)
-                            .filter(Objects::nonNull)
-                            .findAny()
-                            .orElse(""))
                     .setMaxSilenceMs(targets.values().stream()
                             .mapToLong(ExchangeShard::getMaxSilenceMs)
                             .max()

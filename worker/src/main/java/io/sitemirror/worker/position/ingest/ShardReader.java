@@ -28,9 +28,6 @@ public final class ShardReader {
 
         /** Keeps the checkpoints, and discards what rereading the whole log restores. */
         void discardBrokerState();
-
-        /** A record of the shard's control group was read. */
-        default void onControlRecord() {}
     }
 
     public interface Listener {
@@ -184,7 +181,6 @@ public final class ShardReader {
         boolean control = record.group().equals(session.getControlGroup());
         if (control) {
             claim.applyRecord(record);
-            state.onControlRecord();
         }
         return control || !session.getShard().containsGroup(record.group());
     }

@@ -5,6 +5,7 @@ import io.sitemirror.worker.kafka.group.GroupRecord;
 import io.sitemirror.worker.offsetsync.LocalPosition;
 import io.sitemirror.worker.position.core.Checkpoint;
 import io.sitemirror.worker.position.core.FastPath;
+import io.sitemirror.worker.position.core.PendingCommit;
 import io.sitemirror.worker.position.core.Progress;
 import io.sitemirror.worker.position.core.Translation;
 import io.sitemirror.worker.position.ingest.OffsetsListener;
@@ -41,6 +42,7 @@ final class AdvanceRunner {
         MirrorScope scope = table.getScope();
         if (leading == null
                 || record.offset() < position.getCommittedOffset()
+                || position.group.needsConversion(position.index)
                 || (record.topicId() != null && !record.topicId().equals(scope.findLocalTopicId(position.partition)))
                 || scope.unadoptedCopies().contains(position.partition.topic())
                 || scope.isInAdoptedPrefix(position.partition, record.offset())
@@ -49,8 +51,8 @@ final class AdvanceRunner {
             return false;
         }
         long originOffset = record.offset() == position.getCommittedOffset()
-                ? -1
-                : convertAdvance(position, logged, leading.progress());
+                ? FastPath.NO_ADVANCE
+                : convertAdvance(position, record.offset(), record.leaderEpoch(), logged.timestampMs(), leading);
         commit.offset = record.offset();
         commit.leaderEpoch = record.leaderEpoch();
         commit.metadata = record.metadata();
@@ -61,8 +63,32 @@ final class AdvanceRunner {
         return FastPath.tryCommit(position.group, position.index, commit, originOffset, table);
     }
 
+    /** Converts the commit that {@link #tryCommit} has left pending. After false, the view tells whether it still waits. */
+    boolean tryConvert(TrackedPosition position) {
+        view.select(position);
+        PendingCommit pending = FastPath.findPendingCommit(position.group, position.index);
+        Checkpoint leading = pending == null ? null : findLeadingCheckpoint(position);
+        return pending != null
+                && leading != null
+                && FastPath.tryConvert(
+                        position.group,
+                        position.index,
+                        convertAdvance(
+                                position, pending.offset(), pending.leaderEpoch(), pending.timestampMs(), leading),
+                        table);
+    }
+
+    /** Starts the lookup of an advance. After true, the view tells whether that is pending. */
+    boolean tryPrefetch(TrackedPosition position) {
+        Checkpoint leading = findAdvancingCheckpoint(position);
+        if (leading != null) {
+            view.select(position).toLocal(leading.progress(), position.getCommittedOffset(), 0);
+        }
+        return leading != null;
+    }
+
     boolean tryReceive(TrackedPosition position, Checkpoint checkpoint) {
-        return findLeadingCheckpoint(position) != null
+        return isPrepared(position)
                 && FastPath.tryReceive(
                         position.group,
                         position.index,
@@ -73,14 +99,15 @@ final class AdvanceRunner {
                         table);
     }
 
-    /** Returns the translation of the leading checkpoint if it is an advance, and sets {@link TrackedPosition#advance}. */
+    /**
+     * Returns the translation of the leading checkpoint if it is an advance, or null. If that must be written, it sets {@link
+     * TrackedPosition#advance}; otherwise it has been applied.
+     */
     @Nullable
     Translation planAdvance(TrackedPosition position) {
         position.advance = null;
-        Checkpoint leading = findLeadingCheckpoint(position);
-        if (leading == null
-                || position.openCommitCount > 0
-                || !FastPath.canAdvance(position.group, position.index, table.clock.getCurrentTimeMillis())) {
+        Checkpoint leading = findAdvancingCheckpoint(position);
+        if (leading == null) {
             return null;
         }
         Progress progress = leading.progress();
@@ -88,7 +115,7 @@ final class AdvanceRunner {
         boolean clamped = local != null && local.kind() == LocalPosition.Kind.CLAMPED;
         if (local == null
                 || !(clamped || local.kind() == LocalPosition.Kind.EXACT)
-                || local.offset() <= position.getCommittedOffset()) {
+                || local.offset() < position.getCommittedOffset()) {
             return null;
         }
         FastPath.Advance advance = new FastPath.Advance();
@@ -98,7 +125,11 @@ final class AdvanceRunner {
         advance.originEpoch = progress.position().leaderEpoch();
         advance.metadata = leading.metadata();
         advance.version = leading.version();
-        position.advance = advance;
+        if (local.offset() > position.getCommittedOffset()) {
+            position.advance = advance;
+        } else if (position.rewriteDue || !FastPath.tryKeep(position.group, position.index, advance, table)) {
+            return null;
+        }
         return new Translation(local, leading, leading.getLineage(), clamped ? progress.position() : null, true);
     }
 
@@ -116,33 +147,42 @@ final class AdvanceRunner {
         return confirmed;
     }
 
-    private @Nullable Checkpoint findLeadingCheckpoint(TrackedPosition position) {
-        return position.removed
-                        || !position.prepared
-                        || position.topicCheckNanos != TrackedPosition.NO_TIME
-                        || position.rewoundEndOffset != 0
-                ? null
-                : FastPath.findLeadingCheckpoint(position.group, position.index);
+    private static boolean isPrepared(TrackedPosition position) {
+        return !position.removed
+                && position.prepared
+                && position.topicCheckNanos == TrackedPosition.NO_TIME
+                && position.rewoundEndOffset == 0;
     }
 
-    /** Returns the origin offset of a commit that differs from {@code previous} in nothing else, or -1. */
-    private long convertAdvance(TrackedPosition position, OffsetsListener.LoggedCommit logged, Progress previous) {
-        GroupRecord.OffsetCommit record = logged.commit();
+    private @Nullable Checkpoint findLeadingCheckpoint(TrackedPosition position) {
+        return isPrepared(position) ? FastPath.findLeadingCheckpoint(position.group, position.index) : null;
+    }
+
+    /** Returns the leading checkpoint if the position's plan depends only on its translation. */
+    private @Nullable Checkpoint findAdvancingCheckpoint(TrackedPosition position) {
+        return isPrepared(position)
+                        && position.openCommitCount == 0
+                        && FastPath.canAdvance(position.group, position.index, table.clock.getCurrentTimeMillis())
+                ? findLeadingCheckpoint(position)
+                : null;
+    }
+
+    /** Returns the origin offset of a commit that differs from {@code leading} in nothing else, or a constant of {@link FastPath}. */
+    private long convertAdvance(
+            TrackedPosition position, long offset, int leaderEpoch, long timestampMs, Checkpoint leading) {
+        Progress previous = leading.progress();
         Progress progress = view.select(position)
-                .convertCommit(
-                        record.offset(),
-                        record.leaderEpoch(),
-                        logged.timestampMs(),
-                        OriginPosition.UNKNOWN_EPOCH,
-                        List.of(previous));
-        boolean advance = progress != null
-                && progress.exact()
+                .convertCommit(offset, leaderEpoch, timestampMs, OriginPosition.UNKNOWN_EPOCH, List.of(previous));
+        if (progress == null) {
+            return FastPath.LOOKUP_PENDING;
+        }
+        boolean advance = progress.exact()
                 && progress.staleEpoch() == previous.staleEpoch()
                 && progress.historyId() == previous.historyId()
                 && Objects.equals(progress.gaps(), previous.gaps())
                 && progress.position().leaderEpoch() == previous.position().leaderEpoch()
                 && progress.position().topicId().equals(previous.position().topicId())
-                && view.watchLogStart(record.offset()) <= position.getCommittedOffset();
-        return progress != null && advance ? progress.position().offset() : -1;
+                && view.watchLogStart(offset) <= position.getCommittedOffset();
+        return advance ? progress.position().offset() : FastPath.NO_ADVANCE;
     }
 }

@@ -2,13 +2,16 @@ package io.sitemirror.worker.position.shell;
 
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.position.core.Checkpoint;
+import io.sitemirror.worker.position.core.FastPath;
 import io.sitemirror.worker.position.core.GroupEvent;
 import io.sitemirror.worker.position.core.GroupListener;
 import io.sitemirror.worker.position.model.TranslationState;
 import io.sitemirror.worker.position.wire.CheckpointDecoder;
 import io.sitemirror.worker.position.wire.WireCheckpoint;
 import io.sitemirror.worker.proto.ReplicatedGroup;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -22,9 +25,9 @@ final class CheckpointImporter {
     private final AdvanceRunner advances;
     private final OffsetTranslator offsets;
     private final PlanRunner planner;
-    private Set<TrackedPosition> changedPositions = new LinkedHashSet<>();
+    private Map<String, List<TrackedPosition>> changedPositions = new LinkedHashMap<>();
     private Map<String, Set<TrackedPosition>> outdatedPositions = new HashMap<>();
-    private Set<TrackedPosition> publishedChanges = Set.of();
+    private Map<String, List<TrackedPosition>> publishedChanges = Map.of();
     private Map<String, Set<TrackedPosition>> publishedReturns = Map.of();
     private boolean lookupStarted;
 
@@ -58,7 +61,9 @@ final class CheckpointImporter {
             checkpoint = convertCheckpoint(group, row.partition(), entry, checkpoint, sender);
         }
         TrackedPosition position = checkpoint == null ? null : table.findOrCreatePosition(row.group(), row.partition());
-        if (checkpoint == null || position == null) {
+        if (checkpoint == null
+                || position == null
+                || FastPath.isKnown(group, position.index, checkpoint, !sender.equals(checkpoint.getSite()))) {
             return;
         }
         if (checkpoint.getLineage().generation() < group.getFacts().generation()) {
@@ -78,8 +83,11 @@ final class CheckpointImporter {
                     .add(position);
         }
         if ((changes & GroupListener.STORE) != 0) {
-            changedPositions.add(position);
             PipelineTracker.recordArrival(position, checkpoint, advanced);
+
+            changedPositions
+                    .computeIfAbsent(checkpoint.getSite(), unused -> new ArrayList<>())
+                    .add(position);
             // A copy's offset map is loaded by its first translation, but an origin's end is looked up for every
             // advance.
             if (position.state != TranslationState.EXACT || table.getScope().isOrigin(position.partition)) {
@@ -90,13 +98,14 @@ final class CheckpointImporter {
 
     /** Makes the imports since the last call the results of {@link #getChangedPositions} and {@link #getPositionsToReturn}. */
     void publishChanges() {
-        publishedChanges = changedPositions.isEmpty() ? Set.of() : changedPositions;
+        publishedChanges = changedPositions.isEmpty() ? Map.of() : changedPositions;
         publishedReturns = outdatedPositions.isEmpty() ? Map.of() : outdatedPositions;
-        changedPositions = changedPositions.isEmpty() ? changedPositions : new LinkedHashSet<>();
+        changedPositions = changedPositions.isEmpty() ? changedPositions : new LinkedHashMap<>();
         outdatedPositions = outdatedPositions.isEmpty() ? outdatedPositions : new HashMap<>();
     }
 
-    Set<TrackedPosition> getChangedPositions() {
+    /** Returns the changed positions by the site of the imported checkpoint. */
+    Map<String, List<TrackedPosition>> getChangedPositions() {
         return publishedChanges;
     }
 

@@ -34,8 +34,10 @@ final class ConversionRunner {
     private final Set<TopicPartition> uncheckedPartitions = new LinkedHashSet<>();
     private final GroupTable table;
     private final PartitionView view;
+    private final AdvanceRunner advances;
 
-    ConversionRunner(GroupTable table, PartitionView view) {
+    ConversionRunner(GroupTable table, PartitionView view, AdvanceRunner advances) {
+        this.advances = advances;
         this.table = table;
         this.view = view;
     }
@@ -110,12 +112,7 @@ final class ConversionRunner {
                     wait.logStartNanos == TrackedPosition.NO_TIME ? table.clock.getNanoTime() : wait.logStartNanos;
             return wait.logStartNanos;
         });
-        boolean converted = false;
-        GroupEvent event;
-        while ((event = ConversionPlanner.planConversion(group, position.index, view.select(position))) != null) {
-            table.applyEvent(group, event);
-            converted |= event instanceof GroupEvent.Converted;
-        }
+        boolean converted = advances.tryConvert(position) || (!view.isPending() && applyConversions(position));
         if (converted && !group.isStored(position.index)) {
             unstoredSinceNanos.putIfAbsent(position, wait.sinceNanos);
         }
@@ -135,6 +132,18 @@ final class ConversionRunner {
         if (waits.put(position, wait) == null) {
             group.convertingCount++;
         }
+    }
+
+    /** Returns whether a commit has become a checkpoint. */
+    private boolean applyConversions(TrackedPosition position) {
+        boolean converted = false;
+        GroupEvent event;
+        while ((event = ConversionPlanner.planConversion(position.group, position.index, view.select(position)))
+                != null) {
+            table.applyEvent(position.group, event);
+            converted |= event instanceof GroupEvent.Converted;
+        }
+        return converted;
     }
 
     private boolean isWaiting(TrackedPosition position) {

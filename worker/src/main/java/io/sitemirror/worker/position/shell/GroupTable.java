@@ -198,6 +198,7 @@ final class GroupTable implements GroupListener {
 
     void requestEvaluation(TrackedPosition position) {
         if (!position.removed) {
+            position.prefetched = false;
             positionsToPlan.add(position);
             if (position.group.needsConversion(position.index)) {
                 positionsToConvert.add(position);
@@ -282,6 +283,7 @@ final class GroupTable implements GroupListener {
             positionsToExport.add(position);
         }
         if ((changes & PLAN) != 0) {
+            position.prefetched = false;
             positionsToPlan.add(position);
         }
         if ((changes & CONVERT) != 0) {

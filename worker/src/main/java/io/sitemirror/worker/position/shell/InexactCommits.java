@@ -40,6 +40,12 @@ final class InexactCommits {
         }
     }
 
+    /** Returns whether {@link #updatePosition} must see each advance of {@code position}. */
+    boolean isObserving(TrackedPosition position) {
+        Entry entry = entries.isEmpty() ? null : entries.get(position);
+        return entry != null && !entry.continued();
+    }
+
     /** Returns whether an inexact commit of another site may be further than {@code selected}. */
     boolean mayBeFurthest(TrackedPosition position, Checkpoint selected) {
         Entry entry = entries.get(position);

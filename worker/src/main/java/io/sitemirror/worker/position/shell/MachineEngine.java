@@ -102,7 +102,7 @@ public final class MachineEngine implements ShardEngine {
         reachability = new SiteReachability(context);
         view = new PartitionView(table, offsets, reachability);
         advances = new AdvanceRunner(table, view);
-        converter = new ConversionRunner(table, view);
+        converter = new ConversionRunner(table, view, advances);
         seeder = new SeedRunner(table, reachability);
         planner = new PlanRunner(table, view, advances, summary, new ReplayChecker(context.session(), table));
         importer = new CheckpointImporter(table, advances, offsets, planner);
@@ -194,11 +194,6 @@ public final class MachineEngine implements ShardEngine {
     @Override
     public void importRow(String sender, CheckpointDecoder.Row row) {
         importer.importRow(sender, row);
-    }
-
-    @Override
-    public boolean acceptsFacts() {
-        return true;
     }
 
     @Override
@@ -295,9 +290,9 @@ public final class MachineEngine implements ShardEngine {
     }
 
     @Override
-    public PlannedWrites planWrites(PlanningRound round, ClampedStore clampedStore) {
-        markUnconfirmedMembers(round.progress());
-        timer.runStep(round.refreshInterval(), reachability.hasOutage());
+    public PlannedWrites planWrites(Duration refreshInterval, StoredShardProgress progress, ClampedStore clampedStore) {
+        markUnconfirmedMembers(progress);
+        timer.runStep(refreshInterval, reachability.hasOutage());
         return planner.planWrites(clampedStore);
     }
 

@@ -143,9 +143,17 @@ final class PlanRunner implements WritePlanner {
 
     /** Starts the lookups of the position's plan, and returns whether any is pending. */
     boolean prefetchTranslation(TrackedPosition position) {
-        if (position.removed || position.clamped) {
+        if (position.removed || position.clamped || position.prefetched) {
             return false;
         }
+        if (!advances.tryPrefetch(position)) {
+            startLookups(position);
+        }
+        position.prefetched = !view.isPending();
+        return view.isPending();
+    }
+
+    private void startLookups(TrackedPosition position) {
         OffsetPlan plan = OffsetPlanner.planOffset(position.group, position.index, view.select(position));
         // Unlike the other preparations, these two do not depend on a translation that is in flight.
         // A checkpoint stays awaited until its transaction, because its successor can arrive just before that.
@@ -159,7 +167,6 @@ final class PlanRunner implements WritePlanner {
             table.applyEvent(position.group, prepare.event());
             plan = OffsetPlanner.planOffset(position.group, position.index, view.select(position));
         }
-        return view.isPending();
     }
 
     /** Returns the positions that wait for the activity timeout or for an application's transaction. */
@@ -188,7 +195,7 @@ final class PlanRunner implements WritePlanner {
         if (position.advance == null) {
             table.applyEvent(position.group, new GroupEvent.TranslationConfirmed(position.partition, translation));
             summary.setTranslation(position, translation);
-            advances.preparePosition(position);
+            prepareFastPath(position);
         } else {
             position.advance = null;
             summary.setAdvance(position, translation);
@@ -287,7 +294,11 @@ final class PlanRunner implements WritePlanner {
             if (position.clamped) {
                 table.suspendPosition(position);
             }
-            return createWrite(position, advance);
+            if (position.advance != null) {
+                return createWrite(position, advance);
+            }
+            summary.setAdvance(position, advance);
+            return null;
         }
         OffsetPlan plan = OffsetPlanner.planOffset(position.group, position.index, view.select(position));
         for (int count = 0; count < MAX_PREPARATION_COUNT && plan instanceof OffsetPlan.Prepare prepare; count++) {
@@ -318,9 +329,15 @@ final class PlanRunner implements WritePlanner {
         }
         if (plan instanceof OffsetPlan.Keep) {
             position.rewriteDue = false;
-            advances.preparePosition(position);
+            prepareFastPath(position);
         }
         return null;
+    }
+
+    private void prepareFastPath(TrackedPosition position) {
+        if (!summary.inexactCommits.isObserving(position)) {
+            advances.preparePosition(position);
+        }
     }
 
     private void queueRetry(TrackedPosition position, OffsetPlan plan) {

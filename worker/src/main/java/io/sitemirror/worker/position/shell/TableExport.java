@@ -26,7 +26,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -37,9 +36,6 @@ import org.jspecify.annotations.Nullable;
  * sites. It adds the target's own if that may have lost them, and a third site's while the target lacks some site's updates.
  */
 final class TableExport implements ShardExport {
-    /** A target whose oldest import is younger has checkpoints within P5. */
-    private static final long RELAY_DELAY_MS = 3_000;
-
     private final Set<TrackedPosition> queue = new LinkedHashSet<>();
 
     /** The positions in which the target has sent an outdated checkpoint. */
@@ -50,7 +46,6 @@ final class TableExport implements ShardExport {
     private final SiteReachability reachability;
     private final OffsetTranslator offsets;
     private final ExportTarget target;
-    private long currentNanos;
     private boolean relaying;
 
     TableExport(
@@ -64,13 +59,15 @@ final class TableExport implements ShardExport {
         this.reachability = reachability;
         this.offsets = offsets;
         this.target = target;
-        currentNanos = table.clock.getNanoTime();
     }
 
     @Override
     public void queueChanges(List<? extends ShardPosition> positions) {
         reachability.recordPeerAge(target.getSite(), target.getMaxSilenceMs());
-        updateRelaying();
+        if (!relaying && target.isRelayDue()) {
+            queueSnapshot(target::includesGroup);
+        }
+        relaying = target.isRelayDue();
         for (ShardPosition changed : positions) {
             TrackedPosition position = (TrackedPosition) changed;
             if (position.isFactsEntry() && !target.acceptsFacts()) {
@@ -80,7 +77,11 @@ final class TableExport implements ShardExport {
             queuePosition(position);
         }
         if (relaying) {
-            importer.getChangedPositions().forEach(this::queuePosition);
+            importer.getChangedPositions().forEach((site, imported) -> {
+                if (!site.equals(target.getSite())) {
+                    imported.forEach(this::queuePosition);
+                }
+            });
         }
         for (TrackedPosition position : importer.getPositionsToReturn(target.getSite())) {
             if (queuePosition(position)) {
@@ -127,18 +128,6 @@ final class TableExport implements ShardExport {
             queue.add(position);
         }
         return included;
-    }
-
-    /** A target that has just started lacks an import, and usually gets it within the delay. */
-    private void updateRelaying() {
-        long ageMs = target.getMaxSilenceMs();
-        long nowNanos = table.clock.getNanoTime();
-        currentNanos = ageMs == Long.MAX_VALUE ? currentNanos : nowNanos - TimeUnit.MILLISECONDS.toNanos(ageMs);
-        boolean wasRelaying = relaying;
-        relaying = TimeUnit.NANOSECONDS.toMillis(nowNanos - currentNanos) > RELAY_DELAY_MS;
-        if (relaying && !wasRelaying) {
-            queueSnapshot(target::includesGroup);
-        }
     }
 
     private void encodeFacts(TrackedGroup group, CheckpointEncoder encoder) {

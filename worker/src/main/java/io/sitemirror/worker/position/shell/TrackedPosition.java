@@ -56,6 +56,9 @@ final class TrackedPosition implements ShardPosition {
     @Nullable
     PipelineHistory pipelineHistory;
 
+    /** Whether the lookups of the queued plan have completed. */
+    boolean prefetched;
+
     boolean removed;
     TranslationState state = TranslationState.NONE;
     String source = "";

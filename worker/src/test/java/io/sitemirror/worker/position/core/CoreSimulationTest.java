@@ -35,6 +35,30 @@ class CoreSimulationTest {
         assertThat(fastPathCount).isGreaterThan(10 * SEED_COUNT);
     }
 
+    @Test
+    void commitsWithoutLeaderEpochsTakeTheFastPathWithTheSameResult() {
+        History slow = new History(0, false);
+        History fast = new History(0, true);
+        for (History history : List.of(slow, fast)) {
+            CoreSite site = history.mesh.sites.get(0);
+            for (int step = 1; step <= 12; step++) {
+                if (step == 7) {
+                    site.fastPathCount = 0;
+                }
+                site.log.lookupsPending = step % 2 == 0;
+                site.resetOffset(CoreSite.FIRST, 100L + step);
+                site.log.lookupsPending = false;
+                history.expected.put(CoreSite.FIRST, 100L + step);
+                history.mesh.advanceSeconds(1);
+            }
+            history.convergeSites();
+        }
+
+        assertThat(fast.describeState()).isEqualTo(slow.describeState());
+        // Six commits, and the conversions of three.
+        assertThat(fast.mesh.sites.get(0).fastPathCount).isEqualTo(9);
+    }
+
     /** Each episode starts from converged sites, so the offset that one cluster would have is the expected one at all. */
     private static final class History {
         final CoreMesh mesh = new CoreMesh();

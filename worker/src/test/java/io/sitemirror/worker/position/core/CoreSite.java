@@ -123,7 +123,9 @@ final class CoreSite {
         records.add(event);
         brokerOffsets.put(partition, commit.offset);
         int index = group.findIndex(partition);
-        if (!countFastPath(canUseFastPath(index) && FastPath.tryCommit(group, index, commit, originOffset, listener))) {
+        long conversion = log.lookupsPending ? FastPath.LOOKUP_PENDING : originOffset;
+        if (!countFastPath(
+                usesFastPath && index >= 0 && FastPath.tryCommit(group, index, commit, conversion, listener))) {
             applyEvent(event);
         }
         convertCommits();
@@ -145,6 +147,9 @@ final class CoreSite {
         if (message instanceof GroupEvent.CheckpointReceived received) {
             Checkpoint checkpoint = received.checkpoint();
             int index = group.findIndex(received.partition());
+            if (canUseFastPath(index) && FastPath.isKnown(group, index, checkpoint, false)) {
+                return;
+            }
             if (!countFastPath(canUseFastPath(index)
                     && FastPath.tryReceive(
                             group,
@@ -270,6 +275,11 @@ final class CoreSite {
 
     private void convertCommits() {
         for (int index : takeIndexes(GroupListener.CONVERT)) {
+            PendingCommit pending = canUseFastPath(index) ? FastPath.findPendingCommit(group, index) : null;
+            if (pending != null
+                    && countFastPath(FastPath.tryConvert(group, index, pending.offset() / log.spacing, listener))) {
+                continue;
+            }
             for (GroupEvent event = ConversionPlanner.planConversion(group, index, log);
                     event != null;
                     event = ConversionPlanner.planConversion(group, index, log)) {
@@ -323,13 +333,14 @@ final class CoreSite {
         advance.version = FastPath.getVersion(group, index);
         advance.clamped = advance.originOffset > log.originEndOffset;
         advance.offset = Math.min(advance.originOffset, log.originEndOffset) * log.spacing;
-        if (!FastPath.tryConfirm(group, index, advance, records.size(), log.timeMs, listener)) {
+        if (FastPath.tryConfirm(group, index, advance, records.size(), log.timeMs, listener)) {
+            TopicPartition partition = group.getPartition(index);
+            brokerOffsets.put(partition, advance.offset);
+            records.add(new GroupEvent.Translated(
+                    partition, advance.offset, advance.metadata, records.size(), log.timeMs, false));
+        } else if (!FastPath.tryKeep(group, index, advance, listener)) {
             return false;
         }
-        TopicPartition partition = group.getPartition(index);
-        brokerOffsets.put(partition, advance.offset);
-        records.add(new GroupEvent.Translated(
-                partition, advance.offset, advance.metadata, records.size(), log.timeMs, false));
         if (advance.clamped) {
             listener.onChange(group, index, GroupListener.PLAN);
         }

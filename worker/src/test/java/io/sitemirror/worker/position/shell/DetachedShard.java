@@ -93,7 +93,6 @@ public final class DetachedShard {
         engine.updateCheckpoints();
         engine.convertCommits(clock.getNanoTime());
         engine.planWrites(
-                new ShardEngine.PlanningRound(Duration.ZERO, StoredShardProgress.getDefaultInstance(), true, 0),
-                new ClampedStore(session, engine, () -> {}));
+                Duration.ZERO, StoredShardProgress.getDefaultInstance(), new ClampedStore(session, engine, () -> {}));
     }
 }
