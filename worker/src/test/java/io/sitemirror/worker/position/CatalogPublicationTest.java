@@ -71,6 +71,30 @@ class CatalogPublicationTest {
         assertThat(index).isEqualTo(copy.getEndIndex());
     }
 
+    /** The partition is added after the group has stopped, so the group has only a seed in it. */
+    @Test
+    void olderGroupWithoutACommitStaysBeforeTheFormerTopic() {
+        OriginPartition added = new OriginPartition("north", "orders", 1);
+        north.addPartition(PARTITION.topic());
+        mesh.advanceSeconds(10);
+        north.coordinator.commitOffset(
+                GROUP, north.findLog(PARTITION).partition, new OffsetAndMetadata(3, Optional.of(0), ""));
+        mesh.advanceSeconds(10);
+        north.addPartition(PARTITION.topic());
+        mesh.advanceSeconds(15);
+        north.recreateTopic(PARTITION.topic());
+        north.addPartition(PARTITION.topic());
+        mesh.advanceSeconds(15);
+
+        north.coordinator.commitOffset(
+                GROUP, north.findLog(added).partition, new OffsetAndMetadata(3, Optional.of(0), ""));
+        mesh.advanceSeconds(10);
+
+        NumberedLog copy = harbor.findLog(added);
+        assertThat(harbor.coordinator.fetchOffset(GROUP, copy.partition).offset())
+                .isLessThanOrEqualTo(copy.log.getRecordHistory().get(0).offset());
+    }
+
     private NumberedLog recreateTopicAndCommit() {
         north.addPartition(PARTITION.topic());
         mesh.advanceSeconds(15);

@@ -169,7 +169,7 @@ final class CopyingSite extends AbstractSite {
         producedTopics.add(topic);
     }
 
-    /** Replaces the origin topic {@code topic} by one with an empty partition. No feed follows that, so they must be stalled. */
+    /** Replaces the origin topic {@code topic} by one with an empty partition.  */
     void recreateTopic(String topic) {
         originTopics.remove(topic);
         logs.values().removeIf(log -> log.partition.topic().equals(topic));

@@ -66,6 +66,10 @@ final class NumberedLog {
                 .forEach(index -> log.appendRecords(List.of(createRecord(index))));
     }
 
+    /** Appends one record that has {@code index} as its value. The methods that count records then no longer apply. */
+    void appendRecord(int index) {
+        log.appendRecords(List.of(createRecord(index)));
+    }
     /** Returns the number of records that the log has received, and checks that each arrived once and in order. */
     int getEndIndex() {
         if (readOffset < log.getEndOffset()) {

@@ -14,7 +14,7 @@ final class OracleResults {
     final Map<Oracle, String> violations = new EnumMap<>(Oracle.class);
 
     /** The episodes that have begun. */
-    final List<PositionSimulation.Episode> episodes = new ArrayList<>();
+    final List<Enum<?>> episodes = new ArrayList<>();
 
     private final CopyingMesh mesh;
 

@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 
 /** One seed: two groups go through random episodes on a {@link CopyingMesh}, under random faults and every oracle. */
 final class PositionSimulation {
-    private static final int EPISODE_COUNT = 2;
+    private static final int EPISODE_COUNT = Integer.getInteger("simulation.episodeCount", 2);
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
 
     private static final int SHORT_MAX_OVERLAP_SECONDS = 20;

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -16,12 +17,15 @@ import org.junit.jupiter.api.Test;
 
 /** Runs {@link PositionSimulation} for the seeds that {@link Seeds} selects. */
 public class PositionSimulationTest {
-    /** Runs without JUnit, on all cores, and lists every violation. The arguments are the first seed and the count. */
+    /** Runs without JUnit, on all cores, and lists every violation. The arguments are the first seed, the count and optionally {@code history}, which selects {@link HistorySimulation}. */
     public static void main(String[] arguments) {
         System.setProperty(
                 "org.slf4j.simpleLogger.log.io.sitemirror", Boolean.getBoolean("simulation.trace") ? "info" : "off");
         long firstSeed = Long.parseLong(arguments[0]);
-        Statistics statistics = new Statistics();
+        Statistics statistics = new Statistics(
+                arguments.length > 2
+                        ? seed -> new HistorySimulation(seed).runEpisodes()
+                        : seed -> new PositionSimulation(seed).runEpisodes());
         long failureCount = LongStream.range(firstSeed, firstSeed + Long.parseLong(arguments[1]))
                 .parallel()
                 .filter(seed -> !printViolations(seed, statistics))
@@ -32,7 +36,7 @@ public class PositionSimulationTest {
 
     @Test
     void movesSkipNothingRepeatLittleAndAreReportedAccurately() {
-        Statistics statistics = new Statistics();
+        Statistics statistics = new Statistics(seed -> new PositionSimulation(seed).runEpisodes());
         Seeds.runAll(seed -> {
             OracleResults results = statistics.runSeed(seed);
             assertThat(results.violations.keySet())
@@ -45,6 +49,24 @@ public class PositionSimulationTest {
                     .as("seeds that evaluate %s", oracle)
                     .isGreaterThanOrEqualTo(statistics.seedCount.get() / 100);
         }
+    }
+
+    @Test
+    void changedHistoriesAndDeletedGroupsSkipNothing() {
+        Seeds.runAll(
+                200,
+                seed -> assertThat(new HistorySimulation(seed).runEpisodes().violations)
+                        .as("violations")
+                        .isEmpty());
+    }
+
+    @Test
+    void detectsTranslationsPastTheProcessedRecords() {
+        HistorySimulation simulation = new HistorySimulation(0);
+        simulation.mesh.sites.forEach(
+                site -> site.coordinator.translationFilter = commit -> new OffsetAndMetadata(commit.offset() + 5));
+
+        assertThat(simulation.runEpisodes().violations).containsKeys(Oracle.NO_SKIP, Oracle.WITHIN_LOG);
     }
 
     /** Retention passes the seed of a new topic just before {@code failover} starts. */
@@ -89,8 +111,14 @@ public class PositionSimulationTest {
         final Map<Oracle, Integer> evaluationCounts = new ConcurrentHashMap<>();
         final Map<Oracle, Integer> violationCounts = new ConcurrentHashMap<>();
 
+        private final LongFunction<OracleResults> simulation;
+
+        Statistics(LongFunction<OracleResults> simulation) {
+            this.simulation = simulation;
+        }
+
         OracleResults runSeed(long seed) {
-            OracleResults results = new PositionSimulation(seed).runEpisodes();
+            OracleResults results = simulation.apply(seed);
             seedCount.incrementAndGet();
             results.evaluatedOracles.forEach(oracle -> evaluationCounts.merge(oracle, 1, Integer::sum));
             results.violations.keySet().forEach(oracle -> violationCounts.merge(oracle, 1, Integer::sum));

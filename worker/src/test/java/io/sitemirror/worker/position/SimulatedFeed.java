@@ -11,6 +11,7 @@ import io.sitemirror.worker.feed.RecordBlock;
 import io.sitemirror.worker.feed.TestRecords;
 import io.sitemirror.worker.history.OriginHistory;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
+import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.offsetsync.OriginHistories;
 import io.sitemirror.worker.runtime.Cancellable;
@@ -51,6 +52,7 @@ record SimulatedFeed(CopyingMesh mesh, CopyingSite target, Scheduler process) im
         private Cancellable historyWatch = () -> {};
         private boolean awaitsHistory;
         private boolean cancelled;
+        private boolean compared;
         private int maxLeaderEpoch = OriginPosition.UNKNOWN_EPOCH;
         private @Nullable OriginHistory unsentHistory;
 
@@ -82,6 +84,7 @@ record SimulatedFeed(CopyingMesh mesh, CopyingSite target, Scheduler process) im
             OriginHistories histories = origin.findHistories();
             if (!Objects.equals(histories, watchedHistories)) {
                 watchedHistories = histories;
+                compared = false;
                 historyWatch.cancel();
                 unsentHistory = null;
                 maxLeaderEpoch = OriginPosition.UNKNOWN_EPOCH;
@@ -109,11 +112,31 @@ record SimulatedFeed(CopyingMesh mesh, CopyingSite target, Scheduler process) im
             return !awaitsHistory && !cancelled;
         }
 
+        /** Returns whether {@code leaderEpoch} is new to this stream. */
+        private boolean requireEpoch(CopyingSite origin, int leaderEpoch) {
+            if (watchedHistories == null || leaderEpoch <= maxLeaderEpoch) {
+                return false;
+            }
+            maxLeaderEpoch = leaderEpoch;
+            watchedHistories.requireEpoch(
+                    new TopicIdPartition(position.topicId(), partition.toLocalPartition(origin.name)), leaderEpoch);
+            return true;
+        }
+        /** Compares the record before the position, as a real feed does when it resumes. */
+        private boolean copyHasRecordBefore(SimulatedLog origin) {
+            List<LogRecord> copied = target.findLog(partition).log.getRecordHistory();
+            return origin.getRecordHistory().stream()
+                    .filter(record -> record.offset() == position.offset() - 1 && !NumberedLog.isAborted(record))
+                    .allMatch(record ->
+                            copied.stream().anyMatch(other -> other.value().equals(record.value())));
+        }
+
         private void deliverBlock() {
             CopyingSite origin = mesh.getSite(partition.site());
             if (!origin.hasLiveWorker()
                     || !mesh.isConnected(origin, target)
                     || origin.cluster.getBrokers().isReadStalled(partition.toLocalPartition(origin.name))
+                    || !origin.findLog(partition).log.getTopicId().equals(position.topicId())
                     || !deliverHistory(origin)
                     || target.feedStalled) {
                 return;
@@ -139,14 +162,29 @@ record SimulatedFeed(CopyingMesh mesh, CopyingSite target, Scheduler process) im
             if (target.feedValidatesEpoch && position.leaderEpoch() != OriginPosition.UNKNOWN_EPOCH) {
                 long previousOffset = position.offset();
                 long epochEndOffset = log.findEpochEnd(position.leaderEpoch()).offset();
-                if (epochEndOffset < previousOffset) {
-                    position = new OriginPosition(position.topicId(), position.leaderEpoch(), epochEndOffset);
+                if (epochEndOffset < previousOffset || (!compared && !copyHasRecordBefore(log))) {
+                    // A restore has reused the epoch, unless a later one has ended it. A real feed finds the last
+                    // common record.
+                    LogPosition end = position.leaderEpoch() > 0
+                                    && (epochEndOffset >= previousOffset
+                                            || position.leaderEpoch() == log.getLeaderEpoch())
+                            ? log.findEpochEnd(position.leaderEpoch() - 1)
+                            : new LogPosition(position.leaderEpoch(), epochEndOffset);
+                    position = new OriginPosition(position.topicId(), end.leaderEpoch(), end.offset());
+                    compared = true;
                     listener.onDivergence(previousOffset, position);
                     return;
                 }
             }
+            compared = true;
             List<OriginRecord> records = new ArrayList<>();
             List<LogBatch> batches = log.getBatches(position.offset(), MAX_BLOCK_BATCH_COUNT);
+            if (target.feedValidatesEpoch
+                    && !batches.isEmpty()
+                    && requireEpoch(origin, batches.get(batches.size() - 1).leaderEpoch())) {
+                // A real origin sends the history ID before the records of its epoch.
+                return;
+            }
             int size = 0;
             for (LogBatch batch : batches) {
                 for (LogRecord record : batch.readRecords()) {
@@ -167,12 +205,7 @@ record SimulatedFeed(CopyingMesh mesh, CopyingSite target, Scheduler process) im
                 caughtUpNanos = process.getNanoTime();
             }
             if (!batches.isEmpty()) {
-                if (watchedHistories != null && position.leaderEpoch() > maxLeaderEpoch) {
-                    maxLeaderEpoch = position.leaderEpoch();
-                    watchedHistories.requireEpoch(
-                            new TopicIdPartition(position.topicId(), partition.toLocalPartition(origin.name)),
-                            maxLeaderEpoch);
-                }
+                requireEpoch(origin, position.leaderEpoch());
                 listener.onBlock(
                         new RecordBlock(TestRecords.packRecords(records), "none", position, log.getEndOffset(), size));
             }

@@ -189,6 +189,11 @@ final class SimulatedGroupCoordinator {
 
     void truncateLog(String group, long offset) {
         getLog(GroupRecord.TOPIC, group).truncate(offset);
+        reloadLogs();
+    }
+
+    /** Materializes the offsets again, after their logs have been truncated. */
+    void reloadLogs() {
         offsets.clear();
         openTransactions.clear();
         Arrays.fill(readOffsets, 0);

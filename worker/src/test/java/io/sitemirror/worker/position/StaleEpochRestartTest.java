@@ -3,6 +3,7 @@ package io.sitemirror.worker.position;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginPartition;
+import io.sitemirror.worker.kafka.LeaderEpochs;
 import io.sitemirror.worker.kafka.group.GroupRecord;
 import java.time.Duration;
 import java.util.Optional;
@@ -70,6 +71,22 @@ class StaleEpochRestartTest {
         commitAndAssertTranslation(site);
     }
 
+    @Test
+    void lastCommitIsConvertedAgainAfterAnElectionThatTheWorkerHadNotSeen() {
+        CopyingSite site = mesh.getSite("north");
+        site.addPartition(PARTITION.topic());
+        site.findLog(PARTITION).log.setElectionPolicy(LeaderEpochs.ElectionPolicy.CLEAN_ONLY);
+        mesh.advanceSeconds(16);
+        commitAndAssertTranslation(site);
+        // Without a stream, the new epoch gets its history ID only at the leader's next check.
+        mesh.isolateSite(site);
+        NumberedLog log = site.findLog(PARTITION);
+        log.log.electLeader();
+        log.appendRecords(5);
+        mesh.simulation.schedule(Duration.ofSeconds(3), mesh::restoreAll);
+
+        commitAndAssertTranslation(site);
+    }
     /** The tail is written after the last sample, and its replacement has timestamps before the commit. */
     @ParameterizedTest
     @CsvSource({"16, 15", "18, 0", "19, 0"})

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,10 +63,7 @@ public record HistoryMatch(int segmentIndex, OriginPosition readEnd, boolean ext
         List<HistoryPosition> readEnds = segmentIndex == 0 ? List.of() : listReadEnds(history, position, gaps);
         for (int index = 0; index < segmentIndex; index++) {
             HistoryPosition end = map.identifyPosition(history, index, map.getSegmentEnd(index));
-            long offset = readEnds.stream()
-                    .mapToLong(readEnd -> history.findCommonEnd(readEnd, end))
-                    .max()
-                    .orElseThrow();
+            long offset = findReadOffset(history, readEnds, end);
             if (end.topicId().equals(position.topicId()) && offset < end.offset()) {
                 tails.put(index, history.findChainPosition(end.historyId(), end.topicId(), Math.max(0, offset)));
             }
@@ -73,6 +71,43 @@ public record HistoryMatch(int segmentIndex, OriginPosition readEnd, boolean ext
         return tails;
     }
 
+    /**
+     * Like {@link #findUnreadTails} for the segments of the former topics that the consumer has left. Its last position in
+     * one has no history ID, and may be in any entry that has its leader epoch.
+     */
+    public static Map<Integer, OriginPosition> findUnreadFormerTails(
+            OffsetMap map, OriginHistory history, List<OriginGap> gaps) {
+        Map<Integer, OriginPosition> tails = new HashMap<>();
+        for (OriginGap gap : gaps) {
+            Uuid formerId = gap.start().topicId();
+            List<HistoryPosition> candidates = history.listEntries().stream()
+                    .filter(entry -> !formerId.equals(gap.end().topicId())
+                            && entry.topicId().equals(formerId)
+                            && entry.leaderEpoch() == gap.start().leaderEpoch())
+                    .map(entry -> HistoryPosition.of(gap.start(), entry.id()))
+                    .toList();
+            for (int index = 0; index < map.segments().size() && !candidates.isEmpty(); index++) {
+                HistoryPosition end = map.identifyPosition(history, index, map.getSegmentEnd(index));
+                long offset = candidates.size() == 1
+                        ? findReadOffset(history, listReadEnds(history, candidates.get(0), gaps), end)
+                        : candidates.stream()
+                                .mapToLong(candidate -> history.findCommonEnd(candidate, end))
+                                .min()
+                                .orElseThrow();
+                if (end.topicId().equals(formerId) && end.historyId() != HistoryEntry.NO_ID && offset < end.offset()) {
+                    tails.put(index, history.findChainPosition(end.historyId(), formerId, Math.max(0, offset)));
+                }
+            }
+        }
+        return tails;
+    }
+
+    private static long findReadOffset(OriginHistory history, List<HistoryPosition> readEnds, HistoryPosition end) {
+        return readEnds.stream()
+                .mapToLong(readEnd -> history.findCommonEnd(readEnd, end))
+                .max()
+                .orElseThrow();
+    }
     /** A gap has no history ID. Its start counts only if exactly one history leaves that of {@code position} at its end. */
     private static List<HistoryPosition> listReadEnds(
             OriginHistory history, HistoryPosition position, @Nullable List<OriginGap> gaps) {

@@ -413,9 +413,16 @@ final class CopyTranslator extends PartitionTranslator implements TailProbe.List
         if (index == null) {
             return null;
         }
-        return index < 0
-                ? HistoryPosition.of(position, HistoryEntry.NO_ID)
-                : map.identifyPosition(history, index, position);
+        if (index < 0) {
+            return HistoryPosition.of(position, HistoryEntry.NO_ID);
+        }
+        HistoryPosition result = map.identifyPosition(history, index, position);
+        long segmentHeadId = map.segments().get(index).historyId();
+        // The map gets a new head only with its next sync, and the history has it before the records.
+        boolean continues = result.historyId() == HistoryEntry.NO_ID
+                && index == map.segments().size() - 1
+                && history.chain().stream().anyMatch(entry -> entry.id() == segmentHeadId);
+        return continues ? history.identifyPosition(history.getHeadId(), position) : result;
     }
 
     @Override
@@ -527,6 +534,17 @@ final class CopyTranslator extends PartitionTranslator implements TailProbe.List
         }
         if (gaps == null) {
             return GapSearch.limitOriginTranslation(currentSearch, result, position, groupOffset);
+        }
+        OriginHistory history = gaps.isEmpty() ? OriginHistory.EMPTY : findHistory();
+        result = history == null
+                ? null
+                : GapSearch.limitToTails(
+                        currentSearch,
+                        result,
+                        HistoryMatch.findUnreadFormerTails(map, history, gaps),
+                        Math.max(readEndOffset, groupOffset));
+        if (result == null) {
+            return null;
         }
         long adoptedGapOffset = findAdoptedGap(map, gaps, readEndOffset);
         return adoptedGapOffset < result.offset()

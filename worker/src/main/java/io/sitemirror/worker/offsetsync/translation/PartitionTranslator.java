@@ -33,6 +33,9 @@ abstract sealed class PartitionTranslator implements LocalLog.Listener permits O
     /** Whether a null or clamped result was returned since the last notification. */
     private boolean resultPending;
 
+    /** Whether a position has got no history ID since the history last changed. */
+    private boolean idMissing;
+
     private boolean used = true;
     private List<HistoryEntry> lostEntries = List.of();
 
@@ -191,6 +194,7 @@ abstract sealed class PartitionTranslator implements LocalLog.Listener permits O
         HistoryPosition result =
                 history != null && log.isLoaded() ? findHistoryPosition(history, offset, position) : null;
         resultPending |= result == null;
+        idMissing |= result != null && result.historyId() == HistoryEntry.NO_ID && result.leaderEpoch() >= 0;
         return result;
     }
 
@@ -217,9 +221,10 @@ abstract sealed class PartitionTranslator implements LocalLog.Listener permits O
         OriginHistory history = getLoadedHistory();
         List<HistoryEntry> previous = lostEntries;
         lostEntries = history == null ? previous : history.lostEntries();
-        if (lostEntries.equals(previous)) {
+        if (lostEntries.equals(previous) && !idMissing) {
             onLookupComplete();
         } else {
+            idMissing = false;
             onInvalidation();
         }
     }

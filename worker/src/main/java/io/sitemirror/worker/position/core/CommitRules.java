@@ -226,6 +226,19 @@ final class CommitRules {
                                 .anyMatch(winner -> !winner.site().equals(update.site)));
     }
 
+    /** The group turns out to commit leader epochs or to have members, so an advance without either was a reset. */
+    static void reclassifyAdvance(GroupUpdate update, Position position) {
+        if (position.hasOwnCommit() && position.resetCount > 1 && position.resetCount < MAX_RESET_COUNT) {
+            long timestampMs = position.recordTimestampMs;
+            exportOffset(
+                    update,
+                    position,
+                    Version.of(
+                            update.site, position.lineage.addRewind(update.site, position.joinLineages(), timestampMs)),
+                    timestampMs);
+        }
+    }
+
     private static boolean isForeign(Position position, GroupEvent.Committed commit) {
         return commit.adoption() == GroupEvent.Adoption.UNADOPTED_COPY
                 || (commit.adoption() == GroupEvent.Adoption.IN_PREFIX

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the events that depend on lookups in the local log: topic checks, and commits in origin coordinates. */
 public final class ConversionPlanner {
+    /** The time of a commit that may precede every election. Its leader epoch is then stale only after a provably clean one. */
+    private static final long EARLIEST_TIMESTAMP_MS = 1;
+
     private final Group group;
     private final Position position;
     private final LogView log;
@@ -30,7 +33,7 @@ public final class ConversionPlanner {
         return group.settings.included() ? new ConversionPlanner(group, index, log).findConversion() : null;
     }
 
-    /** Returns an event if the copy has learned more about this site's checkpoint since its conversion, otherwise null. */
+    /** Returns an event if the log has revealed more about this site's checkpoint since its conversion, otherwise null. */
     public static @Nullable GroupEvent planCorrection(Group group, int index, LogView log) {
         return group.settings.included() && log.findTopic() != null
                 ? new ConversionPlanner(group, index, log).findCorrection()
@@ -48,6 +51,10 @@ public final class ConversionPlanner {
             return null;
         }
         Uuid formerId = position.topicId;
+        if (formerId == null && unchecked && pending != null && pending.timestampMs() <= log.getCreationTimeMs()) {
+            // No owner has stored the ID of the commit's topic, and the present one is younger.
+            return new GroupEvent.TopicChecked(position.partition, Uuid.ZERO_UUID);
+        }
         if (pending != null && formerId != null && !formerId.equals(Uuid.ZERO_UUID) && !formerId.equals(topicId)) {
             if (position.state == State.DELETED || position.state == State.EXPIRED) {
                 return convertRemovedCommit(pending, formerId, topicId);
@@ -117,7 +124,7 @@ public final class ConversionPlanner {
         Progress progress = commit.kind() == PendingCommit.Kind.RESET_POLICY
                 ? log.convertCommit(
                         offset, commit.leaderEpoch(), commit.timestampMs(), OriginPosition.UNKNOWN_EPOCH, List.of())
-                : new GapFinder(group, position, log, commit, listPreviousCheckpoints()).convertOffset(offset);
+                : new GapFinder(group, position, log, commit, listContinuedCheckpoints()).convertOffset(offset);
         if (progress == null) {
             return null;
         }
@@ -189,6 +196,14 @@ public final class ConversionPlanner {
         return position.listCheckpoints(Selection.of(versions, group.settings).listCandidates(site));
     }
 
+    /** Returns those of them from which the consumer may have continued. It has not read what only a deleted trial run has. */
+    private List<Checkpoint> listContinuedCheckpoints() {
+        List<Checkpoint> previous = listPreviousCheckpoints();
+        List<Checkpoint> retained =
+                Selection.filter(previous, checkpoint -> !checkpoint.version().isDeleted());
+        return retained.isEmpty() ? previous : retained;
+    }
+
     private @Nullable GroupEvent observeLogStart() {
         if (!position.hasOwnCommit() || position.pendingCommit != null) {
             return null;
@@ -205,12 +220,20 @@ public final class ConversionPlanner {
     private @Nullable GroupEvent findCorrection() {
         GroupEvent observed = observeLogStart();
         TopicView topic = Objects.requireNonNull(log.findTopic());
-        if (observed != null
-                || position.pendingCommit != null
-                || topic.originSite().equals(site)) {
+        if (observed != null || position.pendingCommit != null) {
             return observed;
         }
         Checkpoint converted = position.findConvertedCheckpoint(site);
+        if (converted != null && converted.progress().historyId() == Progress.UNKNOWN_HISTORY) {
+            // The ID of a leader epoch can arrive after its first records.
+            Progress identified = log.identifyProgress(position.offset, converted.progress());
+            if (!identified.equals(converted.progress())) {
+                return new GroupEvent.ProgressCorrected(position.partition, converted, identified);
+            }
+        }
+        if (topic.originSite().equals(site)) {
+            return converted == null ? null : correctLeaderEpoch(converted);
+        }
         for (Checkpoint own : position.listCheckpoints(site)) {
             List<OriginGap> copyGaps = Objects.requireNonNullElse(log.findGaps(), List.of());
             // Without its offset, the checkpoint may be of a deleted copy, which had other losses.
@@ -226,6 +249,25 @@ public final class ConversionPlanner {
         return null;
     }
 
+    /** A commit can be converted before the worker learns of an election, after which its client keeps the former epoch. */
+    private @Nullable GroupEvent correctLeaderEpoch(Checkpoint converted) {
+        Progress progress = converted.progress();
+        OriginPosition origin = progress.position();
+        if (!origin.topicId().equals(position.topicId)
+                || origin.offset() != position.offset
+                || progress.staleEpoch() >= 0) {
+            return null;
+        }
+        Progress current = log.convertCommit(
+                position.offset,
+                origin.leaderEpoch(),
+                EARLIEST_TIMESTAMP_MS,
+                OriginPosition.UNKNOWN_EPOCH,
+                List.of(progress));
+        return current != null && current.staleEpoch() >= 0
+                ? new GroupEvent.ProgressCorrected(position.partition, converted, current)
+                : null;
+    }
     /** Converts a commit among adopted records again, because the origin may have located it. */
     private Progress advanceAdoptedCommit(Progress progress) {
         OriginPosition located = log.toOrigin(position.offset);

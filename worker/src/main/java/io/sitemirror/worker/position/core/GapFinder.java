@@ -49,7 +49,9 @@ final class GapFinder {
                 commit.leaderEpoch(),
                 commit.timestampMs(),
                 own == null ? OriginPosition.UNKNOWN_EPOCH : own.progress().staleEpoch(),
-                previous.stream().map(Checkpoint::progress).toList());
+                previous.isEmpty()
+                        ? listFormerTopicStarts()
+                        : previous.stream().map(Checkpoint::progress).toList());
         if (converted == null) {
             return null;
         }
@@ -75,6 +77,16 @@ final class GapFinder {
         return result == null ? null : result.withOffset(converted.position().offset());
     }
 
+    /** A group without a commit has not read the former incarnations of an origin topic that is younger than the group. */
+    private List<Progress> listFormerTopicStarts() {
+        boolean younger = position.hasFlag(Flag.TOPIC_REPLACED)
+                || log.getCreationTimeMs() > group.local.startTimeMs + group.settings.activityTimeoutMs();
+        return younger && topic.originSite().equals(group.settings.site()) && !group.settings.startsAtLatest()
+                ? log.listFormerTopicIds().stream()
+                        .map(topicId -> Progress.of(new OriginPosition(topicId, OriginPosition.UNKNOWN_EPOCH, 0)))
+                        .toList()
+                : List.of();
+    }
     /** Returns the seeds on which the consumer may have started, or null while a lookup is pending. */
     private @Nullable List<Checkpoint> findSeeds() {
         if (!current.isEmpty()) {

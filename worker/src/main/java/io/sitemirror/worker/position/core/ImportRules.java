@@ -14,7 +14,11 @@ final class ImportRules {
         Group group = update.group;
         boolean deleted = received.generation() > group.facts.generation();
         boolean deletedElsewhere = !group.facts.deletions().includes(received.deletions());
+        boolean distinguishedResets = group.facts.distinguishesResets();
         group.facts = group.facts.merge(received);
+        if (!deleted && !distinguishedResets && group.facts.distinguishesResets()) {
+            update.changePositions(null, position -> CommitRules.reclassifyAdvance(update, position));
+        }
         if (deletedElsewhere) {
             // A run that another site has continued has ended, unless it still has members.
             update.changePositions(

@@ -32,6 +32,15 @@ public interface LogView {
     /** Returns when this owner saw the local topic appear, or -1 if it is older than that. */
     long getObservedCreationTimeMs();
 
+    /** Returns when any owner learned of the local topic, or -1 if it is older than the stored state. */
+    default long getCreationTimeMs() {
+        return -1;
+    }
+
+    /** Returns the IDs of the origin topic's former incarnations that had records. */
+    default List<Uuid> listFormerTopicIds() {
+        return List.of();
+    }
     /** Returns whether the partition's topic has the name of a copy, even if it does not exist. */
     boolean isCopyName();
 
@@ -66,6 +75,10 @@ public interface LogView {
     @Nullable
     Progress convertCommit(long offset, int leaderEpoch, long timestampMs, int staleEpoch, List<Progress> previous);
 
+    /** Returns {@code progress}, the conversion of the local {@code offset}, with its history ID if that is known now. */
+    default Progress identifyProgress(long offset, Progress progress) {
+        return progress;
+    }
     /** Converts an offset of the deleted copy {@code topicId}. The result is empty if that is impossible. */
     @Nullable
     List<Progress> convertDeletedOffset(Uuid topicId, long offset);

@@ -127,7 +127,7 @@ public record Progress(
         return OriginGap.findDivergence(position, gaps);
     }
 
-    boolean isInLostTail() {
+    public boolean isInLostTail() {
         return findDivergence() != null;
     }
 

@@ -1,6 +1,7 @@
 package io.sitemirror.worker.position.shell;
 
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.history.HistoryEntry;
 import io.sitemirror.worker.history.HistoryOrder;
 import io.sitemirror.worker.history.HistoryPosition;
 import io.sitemirror.worker.history.OriginHistory;
@@ -111,6 +112,24 @@ final class PartitionView implements LogView {
     }
 
     @Override
+    public long getCreationTimeMs() {
+        return table.knownTopics.getCreationTimeMs(getPartition().topic());
+    }
+
+    @Override
+    public List<Uuid> listFormerTopicIds() {
+        OriginHistory history = offsets.findHistory(getPartition());
+        Uuid topicId = table.getScope().findLocalTopicId(getPartition());
+        return history == null
+                ? List.of()
+                : history.listEntries().stream()
+                        .map(HistoryEntry::topicId)
+                        .filter(id -> !id.equals(topicId))
+                        .distinct()
+                        .toList();
+    }
+
+    @Override
     public boolean isCopyName() {
         return table.getScope().isCopyName(getPartition().topic());
     }
@@ -183,6 +202,14 @@ final class PartitionView implements LogView {
                 ? null
                 : notePending(offsets.identifyPosition(getPartition(), offset, commit.position()));
         return commit == null || identified == null ? null : Progress.of(commit, identified.historyId());
+    }
+
+    @Override
+    public Progress identifyProgress(long offset, Progress progress) {
+        HistoryPosition identified = notePending(offsets.identifyPosition(getPartition(), offset, progress.position()));
+        return identified == null || progress.isInLostTail()
+                ? progress
+                : Progress.of(progress.toCommit(), identified.historyId());
     }
 
     @Override
