@@ -224,7 +224,7 @@ public final class Gateway implements AutoCloseable {
     }
 
     private void checkSlots(Route route) {
-        List<String> sites = deployment.getSharedConfig().sites().keySet().stream()
+        List<String> sites = deployment.getSharedConfig().getAllOrigins().stream()
                 .filter(site -> !route.slots().sites().contains(site))
                 .toList();
         if (sites.isEmpty()) {

@@ -101,7 +101,8 @@ public final class Monitor {
     public void writeMetrics(MetricsWriter writer) {
         writer.createSeries(
                         requestCounts.entrySet().stream()
-                                .filter(entry -> entry.getValue().sum() > 0)
+                                .filter(entry -> entry.getKey() == ApiKeys.FETCH
+                                        || entry.getValue().sum() > 0)
                                 .toList(),
                         entry -> Labels.of("api", entry.getKey().name))
                 .addCounter(

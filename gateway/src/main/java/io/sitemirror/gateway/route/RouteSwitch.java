@@ -1,6 +1,5 @@
 package io.sitemirror.gateway.route;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.sitemirror.gateway.site.Deployment;
@@ -9,22 +8,17 @@ import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.kafka.KafkaClients;
 import io.sitemirror.worker.route.Route;
 import io.sitemirror.worker.route.SiteSlots;
+import io.sitemirror.worker.route.SmallTopic;
 import io.sitemirror.worker.status.ProblemRegistry;
+import io.sitemirror.worker.topic.admin.InternalTopics;
+import io.sitemirror.worker.topic.admin.TopicAppender;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.CreateTopicsOptions;
-import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.producer.KafkaProducer;
-import org.apache.kafka.clients.producer.ProducerConfig;
-import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.errors.TopicExistsException;
-import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,7 +52,7 @@ public final class RouteSwitch {
      * @throws IOException if the target is unreachable or not ready, or another site is unreachable and the numbering would change
      */
     public Route switchRoute(String name, String targetSite, int slotCount) throws IOException, InterruptedException {
-        List<String> sites = List.copyOf(deployment.getSharedConfig().sites().keySet());
+        List<String> sites = deployment.getSharedConfig().getAllOrigins();
         Route route = new Route(
                 name,
                 1,
@@ -122,32 +116,20 @@ public final class RouteSwitch {
                 if (!site.equals(route.activeSite())) {
                     storeRoute(site, route);
                 }
-            } catch (ExecutionException | KafkaException e) {
+            } catch (KafkaException e) {
                 LOG.warn("Site {} has not stored {}: {}", site, route, e.toString());
             }
         }
     }
 
-    private void storeRoute(String site, Route route) throws ExecutionException, InterruptedException {
+    private void storeRoute(String site, Route route) {
         KafkaClients clients = getClients(site);
-        int timeoutMs = (int) REQUIRED_SITE_TIMEOUT.toMillis();
-        try (Admin admin = clients.createAdmin("switch")) {
-            NewTopic topic = new NewTopic(Route.TOPIC, Optional.of(1), Optional.empty())
-                    .configs(Map.of("cleanup.policy", "compact", "flush.messages", "1"));
-            admin.createTopics(List.of(topic), new CreateTopicsOptions().timeoutMs(timeoutMs))
-                    .all()
-                    .get();
-        } catch (ExecutionException e) {
-            if (!(e.getCause() instanceof TopicExistsException)) {
-                throw e;
-            }
-        }
-        Map<String, Object> properties = clients.createProperties("switch");
-        properties.put(ProducerConfig.ACKS_CONFIG, "all");
-        properties.put(ProducerConfig.ENABLE_IDEMPOTENCE_CONFIG, false);
-        try (KafkaProducer<byte[], byte[]> producer = clients.createProducer(properties, new ByteArraySerializer())) {
-            producer.send(new ProducerRecord<>(Route.TOPIC, 0, route.encodeKey().getBytes(UTF_8), route.encodeValue()))
-                    .get();
+        Admin admin = clients.createAdmin("switch");
+        try (InternalTopics topics = new InternalTopics(admin, deployment.observeConfig(site), new ProblemRegistry())) {
+            new SmallTopic(Route.TOPIC, clients, topics)
+                    .appendRecords(List.of(new TopicAppender.Entry(route.encodeKey(), route.encodeValue())));
+        } finally {
+            admin.close(Duration.ZERO);
         }
     }
 

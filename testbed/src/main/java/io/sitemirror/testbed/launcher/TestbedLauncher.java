@@ -31,13 +31,9 @@ final class TestbedLauncher {
         Testbed testbed = new ProcessTestbed(ports, directory, launcher, watchdog::release);
         try {
             new WorkerProgram(ports.options(), ports, directory).writeSharedFiles();
+            launcher.startNodes(Node.listAllNodes(ports.options()));
             List<Node> gateways = Node.listGateways(ports.options());
-            launcher.startNodes(Node.listAllNodes(ports.options()).stream()
-                    .filter(node -> !gateways.contains(node))
-                    .toList());
             if (!gateways.isEmpty()) {
-                testbed.switchRoute(Testbed.NORTH, true);
-                launcher.startNodes(gateways);
                 String addresses = "consumers=" + PortLayout.formatAddress(ports.getConsumerPort(gateways.get(0)))
                         + ",producers=" + PortLayout.formatAddress(ports.getProducerPort(gateways.get(0))) + "\n";
                 Io.runUnchecked(() -> Files.writeString(directory.getGatewaysFile(), addresses));

@@ -7,6 +7,7 @@ import io.sitemirror.worker.position.query.MoveRequest;
 import io.sitemirror.worker.preflight.BudgetCoverageCheck;
 import io.sitemirror.worker.preflight.ClusterCheck;
 import io.sitemirror.worker.preflight.Findings;
+import io.sitemirror.worker.preflight.RouteCheck;
 import io.sitemirror.worker.preflight.StatusCheck;
 import io.sitemirror.worker.status.SiteStatus;
 import java.io.IOException;
@@ -45,6 +46,7 @@ final class CheckCommand implements Callable<Integer> {
                         "Link " + name + " between " + link.site() + " and " + String.join(", ", link.peers())
                                 + " has a budget of " + link.budget() + "."));
         BudgetCoverageCheck.run(config, findings);
+        RouteCheck.checkConfig(config, findings);
         if (!config.tls().enabled()) {
             findings.addWarning(
                     "tls",

@@ -21,6 +21,7 @@ import io.sitemirror.worker.progress.IncidentLog;
 import io.sitemirror.worker.progress.MissingCopyTracker;
 import io.sitemirror.worker.progress.ProgressLog;
 import io.sitemirror.worker.retention.RetentionService;
+import io.sitemirror.worker.route.RouteService;
 import io.sitemirror.worker.runtime.DaemonThreads;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.sink.Sink;
@@ -258,6 +259,19 @@ final class Worker {
                 shared.internalTopics(),
                 status::collectSiteStatus,
                 problems)));
+        register(RouteService.start(
+                new RouteService.Context(
+                        site,
+                        config,
+                        shared.clients(),
+                        shared.admin(),
+                        transport,
+                        membership,
+                        shared.catalog(),
+                        shared.topics(),
+                        shared.internalTopics(),
+                        problems),
+                operations));
         register(new DigestService(
                         site,
                         config,

@@ -63,7 +63,7 @@ public record MirrorConfig(
                         "site '" + name + "' is in both 'sites' and 'lost-sites'; remove it from one of them");
             }
         }
-        routes.forEach((name, route) -> route.validateRoute(name, sites.size()));
+        routes.forEach((name, route) -> route.validateRoute(name, sites.size() + lostSites.size()));
         Map<Set<String>, String> linkNamesBySitePair = new HashMap<>();
         links.forEach((name, link) -> link.peers().forEach(peer -> {
             String otherName = linkNamesBySitePair.put(Set.of(link.site(), peer), name);
@@ -143,6 +143,13 @@ public record MirrorConfig(
     /** Returns the sites of whose topics {@code site} can have copies: the other sites, and then the lost ones. */
     public List<String> getOrigins(String site) {
         return Stream.concat(getOtherSites(site).stream(), lostSites.stream())
+                .distinct()
+                .toList();
+    }
+
+    /** Returns the configured sites, and then the lost ones. */
+    public List<String> getAllOrigins() {
+        return Stream.concat(sites.keySet().stream(), lostSites.stream())
                 .distinct()
                 .toList();
     }

@@ -32,8 +32,8 @@ public record RouteConfig(
     public static final int MAX_SLOT_COUNT = 37;
 
     public RouteConfig {
-        if (sites.size() < 2 || Set.copyOf(sites).size() < sites.size()) {
-            throw new IllegalArgumentException("'sites' must list at least two sites, each once, found " + sites);
+        if (sites.isEmpty() || Set.copyOf(sites).size() < sites.size()) {
+            throw new IllegalArgumentException("'sites' must list at least one site, and each once, found " + sites);
         }
         switchMode = switchMode.toLowerCase(Locale.ROOT);
         if (switchMode.equals("automatic")) {
@@ -45,7 +45,7 @@ public record RouteConfig(
         }
     }
 
-    /** Throws {@link IllegalArgumentException} unless this can be the route {@code name} of {@code siteCount} configured sites. */
+    /** Throws {@link IllegalArgumentException} unless this can be the route {@code name} of {@code siteCount} configured or lost sites. */
     void validateRoute(String name, int siteCount) {
         validateName(name);
         if (slots < siteCount || slots > MAX_SLOT_COUNT) {

@@ -6,6 +6,7 @@ import io.sitemirror.worker.config.GroupsConfig;
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.config.NamePattern;
 import io.sitemirror.worker.config.ReplicationConfig;
+import io.sitemirror.worker.config.RouteConfig;
 import io.sitemirror.worker.config.TopicRule;
 import io.sitemirror.worker.config.TopicsConfig;
 import java.lang.reflect.ParameterizedType;
@@ -55,7 +56,9 @@ final class ConfigDigests {
                 createKey("groups", GroupsConfig.class),
                 computeDigest(convertGroups(config.groups())),
                 createKey("replication", ReplicationConfig.class),
-                computeDigest(config.replication()));
+                computeDigest(config.replication()),
+                createKey("routes", RouteConfig.class),
+                computeDigest(new TreeMap<>(config.routes())));
     }
 
     /** Returns the sorted names of the sections that both sides know and that differ. */

@@ -16,7 +16,8 @@ public enum Service {
     BUDGET_RELAY(12, Lane.CONTROL),
     CHECKPOINTS_RELAY(13, Lane.CONTROL),
     COPIED_TOPICS(20, Lane.CONTROL),
-    GATEWAY(30, Lane.CONTROL);
+    GATEWAY(30, Lane.CONTROL),
+    ROUTES(31, Lane.CONTROL);
 
     private final int wireId;
     private final Lane lane;

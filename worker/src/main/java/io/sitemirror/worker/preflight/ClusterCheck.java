@@ -67,6 +67,7 @@ public final class ClusterCheck {
             }
             findings.addSuccess("brokers", "Cluster " + clusterId + " has " + brokerIds.size() + " live broker(s).");
             new PermissionCheck(admin, topics).run(findings);
+            RouteCheck.checkAcls(config, site, admin, findings);
             new CreationCheck(admin, topics, findings).run();
             BrokerSettings settings = BrokerSettings.readSettings(admin);
             new AccessCheck(admin, topics, findings).run(settings, () -> findPrincipal(admin, clients));

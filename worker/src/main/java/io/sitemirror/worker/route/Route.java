@@ -35,12 +35,7 @@ public record Route(String name, int generation, String activeSite, SiteSlots sl
     /** Returns the first generation of a route of {@code config}, which every switch replaces. */
     public static Route createInitial(String name, MirrorConfig config) {
         RouteConfig route = config.getRoute(name);
-        return new Route(
-                name,
-                1,
-                route.sites().get(0),
-                new SiteSlots(route.slots(), List.copyOf(config.sites().keySet())),
-                0);
+        return new Route(name, 1, route.sites().get(0), new SiteSlots(route.slots(), config.getAllOrigins()), 0);
     }
 
     /** Returns the next generation, in which the new sites among {@code configuredSites} have slots too. */

@@ -23,7 +23,7 @@ class RouteConfigTest {
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             shop: {sites: [north, east], switch: automatic} | 'switch: automatic' is not available
             shop: {sites: [north, east], switch: never}     | 'switch' must be 'manual', found 'never'
-            shop: {sites: [north]}                          | at least two sites
+            shop: {sites: []}                               | at least one site
             shop: {sites: [north, North]}                   | each once
             shop: {sites: [north, west]}                    | unknown site 'west'
             shop: {sites: [north, east], slots: 2}          | between the number of sites, 3, and 37, found 2

@@ -241,17 +241,25 @@ public final class TopicAdmin {
                         .values());
     }
 
-    /** Reads the first and the last records of each partition. */
-    public TopicContent inspectContent(String name, int partitionCount) {
-        List<TopicPartition> partitions = IntStream.range(0, partitionCount)
+    /** Returns whether any partition has ever received a record. */
+    public boolean hasRecords(String name, int partitionCount) {
+        return listOffsets(listPartitions(name, partitionCount), partition -> OffsetSpec.latest()).values().stream()
+                .anyMatch(offset -> offset != 0);
+    }
+
+    private static List<TopicPartition> listPartitions(String name, int partitionCount) {
+        return IntStream.range(0, partitionCount)
                 .mapToObj(index -> new TopicPartition(name, index))
                 .toList();
-        if (listOffsets(partitions, partition -> OffsetSpec.latest()).values().stream()
-                .allMatch(offset -> offset == 0)) {
+    }
+
+    /** Reads the first and the last records of each partition. */
+    public TopicContent inspectContent(String name, int partitionCount) {
+        if (!hasRecords(name, partitionCount)) {
             return new TopicContent(false, Set.of());
         }
         try (RangeReader reader = new BrokerRangeReader(clients, IsolationLevel.READ_UNCOMMITTED)) {
-            return TopicContent.readContent(reader, partitions);
+            return TopicContent.readContent(reader, listPartitions(name, partitionCount));
         }
     }
 

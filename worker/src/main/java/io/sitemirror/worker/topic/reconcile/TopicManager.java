@@ -15,6 +15,7 @@ import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.status.ProblemRegistry;
 import io.sitemirror.worker.topic.AclPolicy;
 import io.sitemirror.worker.topic.CopyLimits;
+import io.sitemirror.worker.topic.LocalAcls;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
 import io.sitemirror.worker.topic.admin.BackgroundThread;
@@ -83,6 +84,8 @@ public final class TopicManager implements AutoCloseable {
     /** As of the last listing. The catalog may have gained them since. */
     private volatile List<OriginTopic> unexportedTopics = List.of();
 
+    private volatile @Nullable LocalAcls localAcls;
+
     private long cycleIntervalMs = MIN_CYCLE_INTERVAL_MS;
 
     private TopicManager(
@@ -142,6 +145,11 @@ public final class TopicManager implements AutoCloseable {
     /** Returns the last exports that this worker has received as the leader, by site. Thread-safe. */
     public Map<String, SiteExports> getExports() {
         return subscriptions.getExports();
+    }
+
+    /** Returns null unless this worker is the leader of a configuration with routes, and has completed a cycle. Thread-safe. */
+    public @Nullable LocalAcls getLocalAcls() {
+        return localAcls;
     }
 
     /** Returns, as the leader, the last result of {@link SizeMarginEstimator#updateMargins}. Thread-safe. */
@@ -215,6 +223,7 @@ public final class TopicManager implements AutoCloseable {
             reconcileSite();
         } else {
             setLeaderExports(null);
+            localAcls = null;
             setUnexportedTopics(List.of());
             recordSizes.discardEndOffsets();
             compactionPauses.clear();
@@ -237,6 +246,12 @@ public final class TopicManager implements AutoCloseable {
         Map<String, SiteExports> exports = subscriptions.getExports();
         // ACLs come first, so that a topic is neither exported nor copied before its denials.
         AclReconciler.Result aclResult = aclReconciler.reconcileAcls(exports);
+        localAcls = context.config().get().routes().isEmpty()
+                ? null
+                : new LocalAcls(
+                        aclResult.policy(),
+                        aclResult.localAcls(),
+                        aclResult.localAcls().isEmpty() ? null : aclReconciler.findWorkerPrincipal());
         Optional<Set<AclBinding>> acls = aclResult.exportedAcls();
         setLeaderExports(new SiteExports(
                 Map.of(),
