@@ -132,7 +132,11 @@ final class MetadataHandler {
     private MetadataResponseTopic mergeTopics(String name, Map<String, MetadataResponseTopic> localTopics) {
         MetadataResponseTopic merged = new MetadataResponseTopic().setName(name);
         TreeMap<Integer, MetadataResponsePartition> partitions = new TreeMap<>();
-        Errors errorIfEmpty = Errors.UNKNOWN_TOPIC_OR_PARTITION;
+        // A producer would wait for a copy's name to appear. A consumer may keep such names in its subscription.
+        Errors errorIfEmpty = context.role() == ListenerRole.PRODUCERS
+                        && !context.getNamespace().isVirtualTopic(name)
+                ? Errors.INVALID_TOPIC_EXCEPTION
+                : Errors.UNKNOWN_TOPIC_OR_PARTITION;
         for (String localName : listLocalTopics(name)) {
             MetadataResponseTopic topic = localTopics.get(localName);
             // A listing of all topics omits those that the client may not describe.
