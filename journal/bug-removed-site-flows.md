@@ -6,10 +6,10 @@
 
 **Cause.** A flow cannot name a removed site, so `MirrorScope.findTargets` found no target for its topics.
 
-**Fix.** Positions in a removed origin's copies go to all sites, as they do without `flows`.
+**Fix.** Positions in a removed origin's copies go to its last targets, which it has sent with each topic's configs (`FlowTargets`). A lost site's flows stay in the file.
 
-**Rejected.** Storing the last flows in the catalog: a site that is rebuilt or upgraded after the removal would not have them.
+**First fix.** They went to all sites, which disclosed group names, offsets and metadata to sites without the flow. Storing the flows was rejected, because a site that is rebuilt after the removal would lack them. It has no such copy either.
 
 **Test.** `CheckpointUpdateTest.positionsInARemovedSitesCopiesAreMirroredAlthoughNoFlowNamesIt`.
 
-**Cost.** A site that never had such a copy receives these group names, topic names, offsets and commit metadata. It receives no record.
+**What remains.** An origin that was removed while it ran `023d4171` has sent no targets, so those positions still go to all sites.

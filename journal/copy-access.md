@@ -29,6 +29,19 @@ A timeout of `DescribeAcls` fails the whole cycle. Formerly it counted as unread
   the workers may not create the first, and the second would destroy records that the origin holds. Nothing announces the restriction when the records are copied.
 - An origin of `023d4171` reports no policy, so its topics are copied as before.
 
+## Records that outran a restriction
+
+An independent test restricted a mirrored topic during a cut, and then wrote 100 records. After the heal, the whole backlog arrived before the ACLs. With the origin dark, a peer delivered it, and the target never learnt of the ACLs.
+
+| Option | Result |
+|---|---|
+| Withhold every copy while its origin's ACLs are not current | No fill between survivors on any cluster with an authorizer |
+| Send a record only after an ACL listing that began after its write | Closes the last cycle too, but adds that cycle and a round trip to the lag of every record |
+| One version for all ACLs of a site | One change would stop the fill of all topics |
+| A time per topic, raised only when a principal loses access, which each subscription carries (chosen) | Only the restricted topic waits. It is stored as one more config of the origin topic, which `023d4171` drops. |
+
+A new leader has no former ACLs to compare, so it takes any change that it did not see for a restriction. Tests: `RestrictedTopicTest`, `CopyAdmissionIT`.
+
 ## Internal topics
 
 Connect's topic names are free. Reading the first records would identify them, but Connect creates them empty, and a copy must exist before its first record. The name decides instead, and the result is a visible problem, because it is a guess.

@@ -47,6 +47,7 @@ sealed class InboundStream implements FeedSubscription permits InboundCopyStream
     private long sessionCredit;
 
     private long unreportedCredit;
+    private long restrictionTimeMs;
 
     InboundStream(
             OriginPartition partition,
@@ -126,6 +127,13 @@ sealed class InboundStream implements FeedSubscription permits InboundCopyStream
         topicId = resumePosition.topicId();
     }
 
+    /** Returns whether the time has changed, so that the server must get a new subscription. */
+    boolean updateRestrictionTime(long timeMs) {
+        boolean changed = restrictionTimeMs != timeMs;
+        restrictionTimeMs = timeMs;
+        return changed;
+    }
+
     void moveToChannel(@Nullable FeedChannel newChannel) {
         if (Objects.equals(channel, newChannel)) {
             return;
@@ -165,7 +173,8 @@ sealed class InboundStream implements FeedSubscription permits InboundCopyStream
                 .setStreamId(streamId)
                 .setTopic(partition.topic())
                 .setTopicId(TopicIds.toProto(topicId))
-                .setPartition(partition.partition());
+                .setPartition(partition.partition())
+                .setRestrictionTimeMs(restrictionTimeMs);
         if (position == null) {
             subscribe.setTimestampMs(start.timestampMs());
         } else {

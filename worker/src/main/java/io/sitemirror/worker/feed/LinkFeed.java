@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,7 @@ public final class LinkFeed implements OriginFeed, AutoCloseable {
     private final FeedRouter router;
     private final CreditPool creditPool;
     private final SiteConnections siteConnections;
+    private ToLongFunction<OriginPartition> restrictionTimeMs = partition -> 0;
     private Cancellable assignmentSubscription = () -> {};
 
     private LinkFeed(String site, Scheduler scheduler, Transport transport, ProblemRegistry problems) {
@@ -61,6 +63,17 @@ public final class LinkFeed implements OriginFeed, AutoCloseable {
     /** Asks the origins to slow down their backlogs while {@code positionsBehind} holds. */
     public void throttleBacklogWhile(BooleanSupplier positionsBehind) {
         creditPool.throttleBacklogWhile(positionsBehind);
+    }
+
+    /** Subscribes again where the time of the last applied restriction of a partition's topic has changed. */
+    public void setRestrictionTimes(ToLongFunction<OriginPartition> timeMs) {
+        restrictionTimeMs = timeMs;
+        for (InboundStream stream : List.copyOf(streams)) {
+            if (stream.updateRestrictionTime(timeMs.applyAsLong(stream.getPartition())) && stream.isServedByOrigin()) {
+                stream.moveToChannel(null);
+                stream.moveToChannel(router.findChannel(stream));
+            }
+        }
     }
 
     /** Returns the access to the copies at other sites, which shares this feed's connections and credit. */
@@ -99,6 +112,7 @@ public final class LinkFeed implements OriginFeed, AutoCloseable {
 
     private <T extends InboundStream> T routeStream(T stream) {
         streams.add(stream);
+        stream.updateRestrictionTime(restrictionTimeMs.applyAsLong(stream.getPartition()));
         stream.moveToChannel(router.findChannel(stream));
         return stream;
     }

@@ -13,6 +13,7 @@ import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.kafka.produce.BrokerProduceClient;
 import io.sitemirror.worker.link.Transport;
 import io.sitemirror.worker.offsetsync.SyncRecorder;
+import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.runtime.Scheduler;
 import io.sitemirror.worker.source.CopyStates;
@@ -37,6 +38,7 @@ public final class Sink implements AutoCloseable {
     private final CopyStates copies;
     private volatile @Nullable SinkTask task;
     private @Nullable LinkFeed feed;
+    private Cancellable catalogSubscription = () -> {};
 
     private Sink(KafkaEventLoop eventLoop) {
         this.eventLoop = eventLoop;
@@ -72,6 +74,8 @@ public final class Sink implements AutoCloseable {
                     membership,
                     problems);
             sink.feed = feed;
+            sink.catalogSubscription =
+                    catalog.subscribe(eventLoop, current -> feed.setRestrictionTimes(current::getRestrictionTimeMs));
             sink.task = new SinkTask(site, context, config, catalog);
         });
         return sink;
@@ -107,6 +111,7 @@ public final class Sink implements AutoCloseable {
     @Override
     public void close() {
         eventLoop.execute(() -> {
+            catalogSubscription.cancel();
             requireNonNull(task).close();
             requireNonNull(feed).close();
         });

@@ -91,6 +91,7 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
     private final WriteMeter writeMeter;
     private final @Nullable CopyRequest copyRequest;
     private final HistorySender history;
+    private final long restrictionTimeMs;
     private State state = State.NOT_EXPORTED;
     private @Nullable OriginTopic exportedTopic;
     private @Nullable CopyReader copyReader;
@@ -125,6 +126,7 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
         this.sender = sender;
         backlog = sender.createStreamBacklog();
         id = subscribe.getStreamId();
+        restrictionTimeMs = subscribe.hasRestrictionTimeMs() ? subscribe.getRestrictionTimeMs() : Long.MAX_VALUE;
         partition = new TopicIdPartition(
                 TopicIds.fromProto(subscribe.getTopicId()),
                 subscribe.getPartition(),
@@ -225,6 +227,11 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
         } else {
             resolveStart(unresolvedTimestampMs);
         }
+    }
+
+    /** Returns the time of the last restriction that the target has applied, or the maximum if it applies none. */
+    long getRestrictionTimeMs() {
+        return restrictionTimeMs;
     }
 
     boolean isCopy() {

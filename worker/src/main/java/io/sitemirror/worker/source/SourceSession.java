@@ -5,6 +5,7 @@ import io.sitemirror.worker.link.Connection;
 import io.sitemirror.worker.proto.FeedEvent;
 import io.sitemirror.worker.proto.FeedRequest;
 import io.sitemirror.worker.runtime.Cancellable;
+import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
 import io.sitemirror.worker.topic.TopicNames;
@@ -118,8 +119,11 @@ final class SourceSession {
             return;
         }
         stream.setPriority(getPriority(stream.getTopic(), priorityCache));
-        boolean hasFlow = context.config().get().hasFlow(context.site(), targetSite, stream.getTopic());
-        stream.applyCatalog(hasFlow ? context.catalog().get() : TopicCatalog.NOT_LOADED);
+        TopicCatalog catalog = context.catalog().get();
+        OriginTopic topic = catalog.exportedTopics().get(stream.getTopic());
+        boolean served = context.config().get().hasFlow(context.site(), targetSite, stream.getTopic())
+                && (topic == null || !lacksRestriction(stream, topic));
+        stream.applyCatalog(served ? catalog : TopicCatalog.NOT_LOADED);
     }
 
     /** A copy is served only along a flow from its origin, and never to that origin. */
@@ -130,10 +134,20 @@ final class SourceSession {
                 && !copy.origin().site().equals(targetSite)
                 && TopicNames.isCopiedTo(context.config().get(), targetSite, copy.origin())) {
             stream.setPriority(getPriority(copy.origin().name(), priorityCache));
-            stream.applyCopy(copy);
+            if (lacksRestriction(stream, copy.origin())) {
+                stream.onCopyEnd(true);
+            } else {
+                stream.applyCopy(copy);
+            }
         } else if (catalog.loaded()) {
             stream.onCopyEnd(false);
         }
+    }
+
+    /** Returns whether the target may still admit a reader that the origin of {@code topic} has excluded. */
+    private boolean lacksRestriction(OutboundStream stream, OriginTopic topic) {
+        return stream.getRestrictionTimeMs() < topic.getRestrictionTimeMs()
+                && !context.config().get().replication().isAclExempt(topic.name());
     }
 
     private int getPriority(String originTopic, Map<String, Integer> priorityCache) {

@@ -11,7 +11,14 @@ import org.apache.kafka.common.config.TopicConfig;
 
 /** Derives a copy's topic configs from its origin's. Replication, flushing and throttling stay site-local. */
 public final class CopyConfigs {
+    /** The entries that an origin's leader adds to a topic's configs. No broker gets them. */
+    private static final Set<String> ANNOTATION_NAMES = Set.of(Restriction.CONFIG_NAME, FlowTargets.CONFIG_NAME);
+
     private static final int MAX_VALUE_LENGTH = 100;
+
+    /** Holds the names of all sites. */
+    private static final int MAX_ANNOTATION_LENGTH = 2_048;
+
     private static final int MAX_INTERNED_COUNT = 1_000;
     private static final long DEFAULT_MAX_MESSAGE_BYTES = 1_048_588;
     private static final long DEFAULT_SEGMENT_BYTES = 1 << 30;
@@ -57,11 +64,23 @@ public final class CopyConfigs {
     /** Returns the subset of {@code configs} that an origin exports. */
     public static Map<String, String> selectExported(Map<String, String> configs) {
         Map<String, String> exported = configs.entrySet().stream()
-                .filter(entry -> (EXPORTED_NAMES.contains(entry.getKey())
-                                || (TIERING_NAMES.contains(entry.getKey()) && CopyRetention.isTiered(configs)))
-                        && entry.getValue().length() <= MAX_VALUE_LENGTH)
+                .filter(entry -> ANNOTATION_NAMES.contains(entry.getKey())
+                        ? entry.getValue().length() <= MAX_ANNOTATION_LENGTH
+                        : (EXPORTED_NAMES.contains(entry.getKey())
+                                        || (TIERING_NAMES.contains(entry.getKey()) && CopyRetention.isTiered(configs)))
+                                && entry.getValue().length() <= MAX_VALUE_LENGTH)
                 .collect(Collectors.toUnmodifiableMap(Map.Entry::getKey, Map.Entry::getValue));
         return intern(exported);
+    }
+
+    /** Returns {@code configs} with an annotation. Empty configs mean that a topic is not exported, and stay empty. */
+    static Map<String, String> addAnnotation(Map<String, String> configs, String name, String value) {
+        if (configs.isEmpty() || value.equals(configs.get(name))) {
+            return configs;
+        }
+        Map<String, String> result = new HashMap<>(configs);
+        result.put(name, value);
+        return intern(Map.copyOf(result));
     }
 
     /** Returns a shared instance that equals the immutable map {@code configs}. */
@@ -82,6 +101,7 @@ public final class CopyConfigs {
     public static Map<String, String> computeExpected(CopyInputs inputs) {
         Map<String, String> originConfigs = inputs.origin().configs();
         Map<String, String> expected = new HashMap<>(originConfigs);
+        expected.keySet().removeAll(ANNOTATION_NAMES);
         CopyRetention retention = new CopyRetention(inputs);
         limitSegmentAge(expected, retention.getRetentionMs());
         expected.putAll(inputs.overrides());

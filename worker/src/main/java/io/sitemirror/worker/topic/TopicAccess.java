@@ -1,10 +1,13 @@
 package io.sitemirror.worker.topic;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -78,6 +81,24 @@ public final class TopicAccess {
                                         .compareTo(otherRules.getReadAccess(principal, host))
                                 > 0))
                 .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    /** Returns a text that changes with the policy and with each ACL that matches {@code topic}. */
+    public String computeDigest(String topic) {
+        String entries = new Rules(topic)
+                .matches.stream()
+                        .flatMap(byPrincipal -> byPrincipal.values().stream())
+                        .flatMap(List::stream)
+                        .map(entry -> String.join(
+                                " ",
+                                entry.principal(),
+                                entry.host(),
+                                entry.operation().name(),
+                                entry.permissionType().name()))
+                        .sorted()
+                        .collect(Collectors.joining("\n"));
+        return Long.toHexString(
+                UUID.nameUUIDFromBytes((policy + entries).getBytes(UTF_8)).getLeastSignificantBits());
     }
 
     /** Returns the principals that may write to {@code topic} from some host. */

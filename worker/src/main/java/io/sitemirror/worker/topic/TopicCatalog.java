@@ -1,5 +1,6 @@
 package io.sitemirror.worker.topic;
 
+import io.sitemirror.client.OriginPartition;
 import java.util.Map;
 import org.apache.kafka.common.TopicIdPartition;
 import org.jspecify.annotations.Nullable;
@@ -25,5 +26,11 @@ public record TopicCatalog(
         return topic != null && topic.topicId().equals(partition.topicId())
                 ? topic.adoptedPrefixes().get(partition.partition())
                 : null;
+    }
+
+    /** Returns the time of the last {@link Restriction} that this site has applied to its copy of {@code partition}. */
+    public long getRestrictionTimeMs(OriginPartition partition) {
+        RemoteTopic copy = remoteTopics.get(OriginPartition.getRemoteTopicName(partition.site(), partition.topic()));
+        return copy == null ? 0 : copy.origin().getRestrictionTimeMs();
     }
 }

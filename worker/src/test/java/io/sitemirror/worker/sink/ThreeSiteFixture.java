@@ -257,6 +257,7 @@ final class ThreeSiteFixture implements AutoCloseable {
             }
             CopyStates copies = new CopyStates(process);
             LinkFeed feed = LinkFeed.start(name, process, transport, membership.getAssignments(), problems);
+            catalog.subscribe(process, current -> feed.setRestrictionTimes(current::getRestrictionTimeMs));
             SourceServer server = SourceServer.start(
                     new SourceContext(
                             name,

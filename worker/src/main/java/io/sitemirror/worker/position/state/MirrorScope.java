@@ -7,6 +7,7 @@ import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.config.StartPosition;
 import io.sitemirror.worker.position.query.StreamsDetector;
 import io.sitemirror.worker.topic.AdoptedPrefix;
+import io.sitemirror.worker.topic.FlowTargets;
 import io.sitemirror.worker.topic.TopicCatalog;
 import io.sitemirror.worker.topic.TopicNames;
 import java.util.HashMap;
@@ -59,7 +60,7 @@ public record MirrorScope(
                                 topic.topicId(),
                                 topic.topicId(),
                                 topic.partitionCount(),
-                                findTargets(config, site, name),
+                                FlowTargets.findHolders(config, topic),
                                 Map.of(),
                                 0)));
         catalog.remoteTopics()
@@ -72,10 +73,7 @@ public record MirrorScope(
                                 topic.topicId(),
                                 topic.partitionCount(),
                                 config.topics().isIncluded(topic.origin().name())
-                                        ? findTargets(
-                                                config,
-                                                topic.origin().site(),
-                                                topic.origin().name())
+                                        ? FlowTargets.findHolders(config, topic.origin())
                                         : Set.of(),
                                 topic.adoptedPrefixes(),
                                 topic.getInitialPartitionCount())));
@@ -158,16 +156,6 @@ public record MirrorScope(
                 && !isCopyName(name)
                 && config.topics().isIncluded(name)
                 && config.hasFlow(site, target, name);
-    }
-
-    /** No flow can name a removed origin, so any site may hold a copy of its topics. */
-    private static Set<String> findTargets(MirrorConfig config, String origin, String topic) {
-        if (!config.sites().containsKey(origin)) {
-            return Set.copyOf(config.sites().keySet());
-        }
-        return config.sites().keySet().stream()
-                .filter(target -> target.equals(origin) || config.hasFlow(origin, target, topic))
-                .collect(Collectors.toUnmodifiableSet());
     }
 
     /** Returns the local names of the topics of all origins that have the origin name of {@code localName}. */

@@ -2,8 +2,10 @@ package io.sitemirror.worker.topic.reconcile;
 
 import io.sitemirror.worker.kafka.metadata.TopicLister.ListedTopic;
 import io.sitemirror.worker.topic.CopyConfigs;
+import io.sitemirror.worker.topic.FlowTargets;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.PrivateTopics;
+import io.sitemirror.worker.topic.Restriction;
 import io.sitemirror.worker.topic.TopicCatalog;
 import io.sitemirror.worker.topic.TopicNames;
 import io.sitemirror.worker.topic.TopicNames.Exclusion;
@@ -46,6 +48,7 @@ final class TopicDiscovery {
 
     private final ReconcilerContext context;
     private final TopicConfigCache configCache;
+    private final RestrictionTracker restrictions = new RestrictionTracker();
     private Map<Uuid, Long> firstMissNanos = Map.of();
     private Map<Uuid, ConfigChange> unconfirmedChanges = Map.of();
 
@@ -54,7 +57,10 @@ final class TopicDiscovery {
         configCache = new TopicConfigCache(context);
     }
 
-    void applyListing(Map<String, ListedTopic> listing) {
+    /** {@code acls} must already be exported, so that a target gets no restriction before its ACLs. */
+    void applyListing(Map<String, ListedTopic> listing, AclReconciler.Result acls) {
+        restrictions.updateAcls(acls);
+        restrictions.retainTopics(listing.keySet());
         long listingNanos = System.nanoTime();
         CatalogState state = context.store().getState();
         Map<String, ListedTopic> topics = new HashMap<>(listing);
@@ -81,11 +87,18 @@ final class TopicDiscovery {
         for (ListedTopic topic : topics.values()) {
             Map<String, String> configs =
                     exportedConfigs.computeIfAbsent(configCache.getConfigs(topic.name()), CopyConfigs::selectExported);
+            configs = FlowTargets.addToConfigs(configs, context.config().get(), context.site(), topic.name());
             int partitionCount = topic.partitionCount();
             Local stored = state.getLocal(topic.name());
+            Restriction restriction = null;
             if (stored != null && stored.topicId().equals(topic.topicId())) {
                 partitionCount = Math.max(partitionCount, stored.partitionCount());
-                configs = selectConfirmedConfigs(stored, configs, listingNanos, changes);
+                restriction = Restriction.fromConfigs(stored.configs());
+                configs = selectConfirmedConfigs(stored, restriction.addToConfigs(configs), listingNanos, changes);
+            }
+            if (!configs.isEmpty()) {
+                configs =
+                        restrictions.findRestriction(topic.name(), restriction).addToConfigs(configs);
             }
             if (privateTopics.containsKey(topic.name())) {
                 configs = Map.of();

@@ -266,7 +266,7 @@ public final class TopicManager implements AutoCloseable {
                         .orElse(List.of()),
                 List.of(),
                 aclResult.policy()));
-        discovery.applyListing(listing);
+        discovery.applyListing(listing, aclResult);
         if (isLeader()) {
             compactionPauses.setListedSites(exports.keySet().stream()
                     .filter(membership::isSiteReachable)

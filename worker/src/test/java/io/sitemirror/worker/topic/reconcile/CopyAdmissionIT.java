@@ -14,6 +14,7 @@ import io.sitemirror.worker.testing.TestConfigs;
 import io.sitemirror.worker.topic.AclPolicy;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
+import io.sitemirror.worker.topic.Restriction;
 import io.sitemirror.worker.topic.admin.BrokerSettings;
 import io.sitemirror.worker.topic.export.SiteExports;
 import java.lang.reflect.Proxy;
@@ -164,6 +165,23 @@ class CopyAdmissionIT {
     }
 
     @Test
+    void exportsANewRestrictionTimeOnlyIfAPrincipalLosesItsAccess() {
+        grantLocally("ledger", "clerk");
+        harbor.createTopic("ledger", 1);
+        Restriction first = waitForRestriction("ledger", "");
+        grantLocally("ledger", "auditor");
+        Restriction extended = waitForRestriction("ledger", first.aclDigest());
+        assertThat(extended.timeMs()).isEqualTo(first.timeMs());
+
+        getResult(harbor.admin
+                .deleteAcls(
+                        List.of(createAcl(TOPIC, "ledger", "clerk", ALLOW, READ).toFilter()))
+                .all());
+
+        assertThat(waitForRestriction("ledger", extended.aclDigest()).timeMs()).isGreaterThan(first.timeMs());
+    }
+
+    @Test
     void exportsAWriteAclBecauseItEndsTheDefaultAccess() {
         AclBinding grant = createAcl(TOPIC, "written", "producer", ALLOW, AclOperation.WRITE);
         getResult(harbor.admin.createAcls(List.of(grant)).all());
@@ -211,6 +229,16 @@ class CopyAdmissionIT {
         resetConfig();
         harbor.runCyclesUntil(
                 () -> assertThat(harbor.getCatalog().exportedTopics().keySet()).doesNotContainAnyElementsOf(names));
+    }
+
+    private Restriction waitForRestriction(String topic, String previousDigest) {
+        harbor.runCyclesUntil(() -> assertThat(
+                        harbor.getCatalog().exportedTopics().get(topic))
+                .isNotNull()
+                .extracting(origin -> Restriction.fromConfigs(origin.configs()).aclDigest())
+                .isNotEqualTo(previousDigest));
+        return Restriction.fromConfigs(
+                harbor.getCatalog().exportedTopics().get(topic).configs());
     }
 
     private Admin createAdminWithoutAlter() {

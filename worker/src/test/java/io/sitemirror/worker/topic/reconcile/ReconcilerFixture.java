@@ -111,7 +111,7 @@ final class ReconcilerFixture implements AutoCloseable {
                     listing.keySet().removeAll(unlistedTopics);
                     AclReconciler.Result acls = reconcileAcls();
                     exportedAcls = acls.exportedAcls().orElseThrow();
-                    discovery.applyListing(listing);
+                    discovery.applyListing(listing, acls);
                     compactionPauses.setListedSites(Set.copyOf(exports.keySet()));
                     copyReconciler.reconcileCopies(
                             exports, relayedTopics, admission.createRefusalLookup(exports, acls));

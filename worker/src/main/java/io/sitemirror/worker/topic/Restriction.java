@@ -1,0 +1,28 @@
+package io.sitemirror.worker.topic;
+
+import java.util.Map;
+import org.apache.commons.lang3.StringUtils;
+import org.apache.commons.lang3.math.NumberUtils;
+
+/**
+ * The state of an origin topic's ACLs. It travels among the topic's configs, so a target stores it together with its
+ * decision on who may read the copy. No site sends records to a target that has stored an earlier {@code timeMs}.
+ *
+ * @param timeMs when a principal last lost its access to the topic, by the origin's clock; 0 if none has
+ * @param aclDigest identifies the ACLs that the origin has examined
+ */
+public record Restriction(long timeMs, String aclDigest) {
+    static final String CONFIG_NAME = "sitemirror.restriction";
+
+    public static Restriction fromConfigs(Map<String, String> configs) {
+        String value = configs.getOrDefault(CONFIG_NAME, "");
+        return new Restriction(
+                NumberUtils.toLong(StringUtils.substringBefore(value, '/')), StringUtils.substringAfter(value, '/'));
+    }
+
+    public Map<String, String> addToConfigs(Map<String, String> configs) {
+        return equals(fromConfigs(configs))
+                ? configs
+                : CopyConfigs.addAnnotation(configs, CONFIG_NAME, timeMs + "/" + aclDigest);
+    }
+}

@@ -1,0 +1,58 @@
+package io.sitemirror.worker.topic.reconcile;
+
+import io.sitemirror.worker.topic.AclPolicy;
+import io.sitemirror.worker.topic.Restriction;
+import io.sitemirror.worker.topic.TopicAccess;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Detects, as the leader, that a principal has lost its access to a local topic. */
+final class RestrictionTracker {
+    private final Map<String, String> digestsByTopic = new HashMap<>();
+    private @Nullable TopicAccess previousAccess;
+    private @Nullable TopicAccess access;
+    private boolean aclsKnown;
+
+    /** Takes the ACLs that this cycle exports. */
+    void updateAcls(AclReconciler.Result acls) {
+        aclsKnown = !acls.unreadable();
+        if (aclsKnown
+                && (access == null
+                        || !access.hasSameRules(
+                                acls.policy(), acls.exportedAcls().orElse(Set.of())))) {
+            previousAccess = access;
+            access = new TopicAccess(acls.policy(), acls.exportedAcls().orElse(Set.of()));
+            digestsByTopic.clear();
+        }
+    }
+
+    void retainTopics(Set<String> names) {
+        digestsByTopic.keySet().retainAll(names);
+    }
+
+    /** Returns the restriction that follows {@code stored}, which is null for a topic ID that the catalog lacks. */
+    Restriction findRestriction(String topic, @Nullable Restriction stored) {
+        TopicAccess current = access;
+        if (!aclsKnown || current == null) {
+            return stored != null ? stored : new Restriction(0, "");
+        }
+        String digest = digestsByTopic.computeIfAbsent(topic, name -> computeDigest(current, name));
+        if (stored == null) {
+            return new Restriction(0, digest);
+        }
+        if (stored.aclDigest().equals(digest)) {
+            return stored;
+        }
+        boolean onlyExtended = previousAccess != null
+                && computeDigest(previousAccess, topic).equals(stored.aclDigest())
+                && previousAccess.findAdditionalReaders(topic, current, topic).isEmpty();
+        return new Restriction(
+                onlyExtended ? stored.timeMs() : Math.max(stored.timeMs() + 1, System.currentTimeMillis()), digest);
+    }
+
+    private static String computeDigest(TopicAccess access, String topic) {
+        return access.getPolicy() == AclPolicy.NO_AUTHORIZER ? "" : access.computeDigest(topic);
+    }
+}
