@@ -74,6 +74,10 @@ class ForeignRecordTest extends SinkScenario {
         fixture.productionSyncs = new ArrayList<>();
         SinkFixture.Worker owner = startOwnerWithLedger(new ProblemRegistry());
         copyRecords(2);
+        // Within 1 s of an acknowledgement, the sink appends without a lookup of the log end.
+        fixture.appendToAllPartitions(1);
+        fixture.advanceMillis(400);
+        fixture.assertCopiesComplete();
         long offset = fixture.getLog(0).getEndOffset();
         if (forwardsHeader) {
             fixture.getLog(0)
