@@ -177,6 +177,12 @@ public final class CopyRetention {
                 .removeIf(name -> EXPIRY_NAMES.contains(name)
                         ? !RetentionValues.isTrimmedValue(parseLimit(currentConfigs, name))
                         : !isRaisedLimit(name, currentConfigs.getOrDefault(name, "")));
+        long maxLagMs = CopyConfigs.getNumber(origin.configs(), MAX_COMPACTION_LAG_MS_CONFIG, UNLIMITED);
+        if (RetentionValues.isWorkerValue(CopyConfigs.getNumber(currentConfigs, MAX_COMPACTION_LAG_MS_CONFIG, 0))) {
+            configs.put(
+                    MAX_COMPACTION_LAG_MS_CONFIG,
+                    Long.toString(Math.max(maxLagMs, parseLimit(configs, MIN_COMPACTION_LAG_MS_CONFIG))));
+        }
         return configs;
     }
 

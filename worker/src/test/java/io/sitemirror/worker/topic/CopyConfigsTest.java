@@ -169,6 +169,12 @@ class CopyConfigsTest {
     }
 
     @Test
+    void rollbackRestoresBothCompactionLags() {
+        assertThat(CopyRetention.getPlainLimits(createOrigin(QUICKLY_COMPACTED), deriveNewConfigs(QUICKLY_COMPACTED)))
+                .isEqualTo(Map.of("min.compaction.lag.ms", "0", "max.compaction.lag.ms", "100"));
+    }
+
+    @Test
     void pausedCompactionExceedsTheMaximumLagAndIsNeverKept() {
         OriginTopic origin = createOrigin(QUICKLY_COMPACTED);
         Map<String, String> configs = deriveNewConfigs(QUICKLY_COMPACTED);
