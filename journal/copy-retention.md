@@ -83,6 +83,9 @@ One run each, on a small testbed with shared cores, so the times mean nothing.
 | Size-limited copy of 400 similar documents | Lacks 141 | Lacks none |
 | 50 tombstones expire while the target has no worker | Not run | 50 inferred; both sites have the same keys |
 | `DeleteRecords` on a transactional topic, and on 1,000 partitions | Not mirrored | Both copies start at the origin's first record; three of the 1,000 were compared |
+| The origin stops compacting while Harbor is cut off, and Harbor fills from East (1 s of `max.compaction.lag.ms`) | 45 of 50 later records; `verify` exits with 0 | 50 |
+| The same change with all links up | 45 of 50 at both targets | 50 |
+| The origin's records expire while only its path to Harbor is cut (`deletion-delay: 8s`) | Still in the copy after 60 s | Deleted after 13 s |
 | `upgrade-test` from 023d4171 | | P1 to P7 held. Earlier origins answered every round; earlier peers refused, as expected. No record was old enough to be deleted. |
 
 Removing 11 mechanisms showed that two tests did not need theirs: the offset map alone excluded the forwarded headers, and the origin's last tombstones had been copied

@@ -22,9 +22,12 @@ import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
@@ -113,6 +116,33 @@ class ForeignRecordInspectorTest {
 
         storeMap();
         assertThat(inspectGroup(10).getLookupPending()).isFalse();
+    }
+
+    /** The sinks pass each record but the last partition's, whose incident is therefore the only one that the probe adds. */
+    @Test
+    void largeProbeReadsOnlyTheCopiesWhoseMapsStayBehind() {
+        Uuid wideTopicId = cluster.createTopic("north.wide", 101);
+        Map<TopicIdPartition, Long> startOffsets = new HashMap<>();
+        for (int index = 0; index < 101; index++) {
+            TopicIdPartition partition = new TopicIdPartition(wideTopicId, index, "north.wide");
+            cluster.getLog(partition.topicPartition())
+                    .appendRecords(List.of(new LogRecord(0, 1, null, null, new Header[0])));
+            startOffsets.put(partition, 0L);
+        }
+        appendCopiedRecords(1);
+        scheduler.schedule(Duration.ofMillis(400), this::storeMap);
+        List<Integer> reportedIndexes = new ArrayList<>();
+
+        CompletableFuture<Set<TopicIdPartition>> undecided = CopyTailProbe.findForeignRecords(
+                scheduler,
+                cluster.createLogReader(scheduler),
+                partition -> partition.partition() < 100 ? storedMap : null,
+                startOffsets,
+                (partition, offset) -> reportedIndexes.add(partition.partition()));
+        scheduler.advanceTime(Duration.ofSeconds(3));
+
+        assertThat(undecided).isCompletedWithValue(Set.of());
+        assertThat(reportedIndexes).containsExactly(100);
     }
 
     @Test
