@@ -78,7 +78,13 @@ record ReportChecker(SimulatedGroup group, CopyingMesh mesh, FaultInjector fault
                 && Long.valueOf(0).equals(reports.get(reports.size() - 1).skippedRecordCount())) {
             partitions.forEach(partition -> checkNoSkippedRecord(target, partition));
         }
-        if (faultsEnded && partitions.stream().allMatch(partition -> isAtLastCommit(target, partition))) {
+        boolean resolved =
+                reports.stream().anyMatch(report -> report.state() == FailoverReport.State.CONFLICT_RESOLVED);
+        if (faultsEnded && resolved) {
+            // The command that ends a conflict exits with 1, and NO_FALSE_CONFLICT judges the conflict. The next one
+            // must complete.
+            checkFailover(target, timeout, true);
+        } else if (faultsEnded && partitions.stream().allMatch(partition -> isAtLastCommit(target, partition))) {
             results.checkCondition(
                     Oracle.FAILOVER_COMPLETES,
                     succeeded,

@@ -182,6 +182,10 @@ final class CopyTranslator extends PartitionTranslator implements TailProbe.List
             SyncVersion version = base.getVersion();
             OffsetMap map = builder.build(version.fenceLeaderEpoch(), version.fenceOffset(), version.sequence());
             foundEmpty = map.segments().isEmpty();
+            if (map.progress().copyEndOffset() < endOffset) {
+                // The scan has stopped at the end of the known leader epoch.
+                log.requestMetadataUpdate();
+            }
             if (storedMap.getVersion().hasSameSegments(version)
                     && map.getRecordsEndOffset()
                             > (search == null ? 0 : search.map().getRecordsEndOffset())) {

@@ -96,6 +96,12 @@ public record GroupFacts(
         return !acknowledgedDeletions.includes(deletions);
     }
 
+    /** Returns whether {@code other} has a deletion, or the acknowledgement of one, that these facts lack. */
+    boolean lacksDeletion(GroupFacts other) {
+        return generation == other.generation
+                ? !deletions.includes(other.deletions) || !acknowledgedDeletions.includes(other.acknowledgedDeletions)
+                : generation < other.generation;
+    }
     /** Returns whether a commit without members and without a leader epoch cannot be that of the group's consumers. */
     boolean distinguishesResets() {
         return traits.contains(Trait.SUBSCRIBES) || traits.contains(Trait.COMMITS_EPOCHS);

@@ -33,8 +33,9 @@ final class ImportRules {
             update.local.runTopics = update.local.memberTopics;
             update.changePositions(null, position -> discardGeneration(update, position));
         }
-        if (!group.facts.equals(received)) {
-            update.addGroupChanges(GroupListener.RETURN);
+        if (received.lacksDeletion(group.facts)) {
+            // The sender has lost it. Other facts can differ for good, because flows filter the topics.
+            update.addGroupChanges(GroupListener.EXPORT);
         }
     }
 
