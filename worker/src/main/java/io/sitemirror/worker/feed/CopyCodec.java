@@ -1,5 +1,6 @@
 package io.sitemirror.worker.feed;
 
+import io.sitemirror.worker.proto.FeedEvent;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.history.HistoryCodec;
 import io.sitemirror.worker.history.HistoryEntry;
@@ -32,7 +33,7 @@ public final class CopyCodec {
                 decodeOrigin(topicId, options),
                 options.getAcceptsCompaction(),
                 options.getAcceptsGap(),
-                options.getFollow());
+                options.getFollow(), options.getInquiredSite().isEmpty() ? null : new CopyRequest.Inquiry(options.getInquiringSite(), options.getInquiredSite()));
     }
 
     static CopyOptions encodeOptions(CopyRequest request) {
@@ -40,9 +41,30 @@ public final class CopyCodec {
                 .setAcceptsCompaction(request.acceptsCompaction())
                 .setAcceptsGap(request.acceptsGap())
                 .setFollow(request.follow());
-        encodeTarget(request.target(), options);
+        if (request.inquiry() != null) {
+ options.setInquiringSite(request.inquiry().target()).setInquiredSite(request.inquiry().peer());
+ }
+ encodeTarget(request.target(), options);
         encodeOrigin(request.origin(), options);
         return options.build();
+    }
+
+    public static FeedEvent.CopyEnd encodeEnd(CopyListener.End end) {
+        return FeedEvent.CopyEnd.newBuilder()
+                .setHasUnservedRecords(end == CopyListener.End.UNSERVED_RECORDS)
+                .setHasNextRecords(end == CopyListener.End.NEXT_RECORDS)
+                .setUnreachable(end == CopyListener.End.UNREACHABLE)
+                .build();
+    }
+
+    static CopyListener.End decodeEnd(FeedEvent.CopyEnd message) {
+        if (message.getHasNextRecords()) {
+            return CopyListener.End.NEXT_RECORDS;
+        }
+        if (message.getUnreachable()) {
+            return CopyListener.End.UNREACHABLE;
+        }
+        return message.getHasUnservedRecords() ? CopyListener.End.UNSERVED_RECORDS : CopyListener.End.COMPLETE;
     }
 
     static OriginHistory decodeHistory(HistoryEntries message) throws ProtocolException {

@@ -10,6 +10,10 @@ public interface CopyListener {
         COMPLETE,
         /** The peer holds further records, but cannot prove that they are the next ones. */
         UNSERVED_RECORDS,
+        /** The answer to an inquiry: the peer holds the next records, which the origin lacks. */
+        NEXT_RECORDS,
+        /** The peer is disconnected, or has been unable to read its copy. */
+        UNREACHABLE,
         /** The peer runs a release that does not serve copies. */
         UNSUPPORTED,
         /** After {@link #onFound}, the connection ended, the partition moved to another worker, or the peer could not read on. */

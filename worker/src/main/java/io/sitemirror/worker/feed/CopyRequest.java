@@ -1,5 +1,6 @@
 package io.sitemirror.worker.feed;
 
+import org.jspecify.annotations.Nullable;
 import io.sitemirror.client.OriginPosition;
 
 /**
@@ -11,6 +12,7 @@ import io.sitemirror.client.OriginPosition;
  * @param acceptsGap whether the answer may be a {@link CopyStart} with a restart or a loss. Another peer may hold what
  *     precedes those.
  * @param follow whether the stream continues when the peer's copy grows
+ * @param inquiry if present, the answer says only whether the peer has such records that the origin lacks
  */
 public record CopyRequest(
         OriginPosition position,
@@ -18,12 +20,19 @@ public record CopyRequest(
         OriginState origin,
         boolean acceptsCompaction,
         boolean acceptsGap,
-        boolean follow) {
+        boolean follow, @Nullable Inquiry inquiry) {
+    /** The origin forwards the request of {@code target} to {@code peer}, because those two are not connected. */
+    public record Inquiry(String target, String peer) {}
+
+    public CopyRequest asInquiry(String targetSite, String peer) {
+        return new CopyRequest(position, target, origin, acceptsCompaction, acceptsGap, false, new Inquiry(targetSite, peer));
+    }
+
     public CopyRequest withoutGap() {
-        return new CopyRequest(position, target, origin, acceptsCompaction, false, follow);
+        return new CopyRequest(position, target, origin, acceptsCompaction, false, follow, inquiry);
     }
 
     public CopyRequest withFollow() {
-        return new CopyRequest(position, target, origin, acceptsCompaction, acceptsGap, true);
+        return new CopyRequest(position, target, origin, acceptsCompaction, acceptsGap, true, inquiry);
     }
 }

@@ -78,13 +78,13 @@ final class InboundCopyStream extends InboundStream implements CopySubscription 
     /** Returns the peer's sink owners, because only the writer of a copy has its current offset map. */
     @Override
     List<WorkerInfo> getServers(SiteAssignment assignment) {
-        return assignment.sinkOwners().getOrDefault(getPartition().site(), List.of());
+        return isServedByOrigin() ? super.getServers(assignment) : assignment.sinkOwners().getOrDefault(getPartition().site(), List.of());
     }
 
     @Override
     boolean isServedByOrigin() {
-        return false;
-    }
+ return peer.equals(getPartition().site());
+ }
 
     @Override
     void joinSession(FeedSession newSession, long newStreamId) {
@@ -126,7 +126,7 @@ final class InboundCopyStream extends InboundStream implements CopySubscription 
 
     @Override
     void handleEvent(FeedEvent event) throws ProtocolException {
-        if (event.hasCopyFound() && !found && !ended) {
+        if (event.hasCopyFound() && !found && !ended && request.inquiry() == null) {
             found = true;
             stallCount = 0;
             CopyStart start = CopyStart.fromProto(event.getCopyFound(), request.position());
@@ -137,10 +137,7 @@ final class InboundCopyStream extends InboundStream implements CopySubscription 
                     CopyCodec.decodeHistory(event.getCopyHistory().getHistory()),
                     event.getCopyHistory().getSegmentHistoryId());
         } else if (event.hasCopyEnd()) {
-            endStream(
-                    event.getCopyEnd().getHasUnservedRecords()
-                            ? CopyListener.End.UNSERVED_RECORDS
-                            : CopyListener.End.COMPLETE);
+            endStream(CopyCodec.decodeEnd(event.getCopyEnd()));
         } else {
             throw new ProtocolException("Event " + event.getKindCase() + " is invalid for the copy of " + getPartition()
                     + " at site " + peer);

@@ -162,7 +162,11 @@ public final class LinkFeed implements OriginFeed, AutoCloseable {
         }
 
         @Override
-        public CopySubscription subscribe(
+        public CopySubscription inquire(String peer, OriginPartition partition, CopyRequest request, CopyListener listener) {
+            return subscribe(partition.site(), partition, request.asInquiry(site, peer), listener);
+        }
+
+        @Override public CopySubscription subscribe(
                 String peer, OriginPartition partition, CopyRequest request, CopyListener listener) {
             return routeStream(
                     new InboundCopyStream(peer, partition, request, listener, scheduler, creditPool, streams::remove));

@@ -25,6 +25,9 @@ public interface PeerFeed {
     /** Runs {@code listener} whenever a site becomes connected. */
     void setConnectionListener(Runnable listener);
 
-    /** Streams the copy of {@code partition} at {@code peer}. Until the peer answers, the request outlives connections. */
+    /** Asks {@code peer} through the origin whether it has records for {@code request}. The only event is the end. */
+ CopySubscription inquire(String peer, OriginPartition partition, CopyRequest request, CopyListener listener);
+
+ /** Streams the copy of {@code partition} at {@code peer}. Until the peer answers, the request outlives connections. */
     CopySubscription subscribe(String peer, OriginPartition partition, CopyRequest request, CopyListener listener);
 }

@@ -48,7 +48,7 @@ final class LongerCopyReporter {
                                 OriginPartition.getRemoteTopicName(example.site(), example.topic()),
                                 example.partition(),
                                 source.origin()),
-                "Wait until the records are copied from there. If this persists, site %s cannot prove that they follow this site's records: restore site %s, or consume at site %s."
-                        .formatted(source.peer(), source.origin(), source.peer())));
+                "Wait until the records are copied from there, which needs a connection to site %s. If site %s will never return, move it to lost-sites. To continue without the records, remove the flow from %s to %s."
+                        .formatted(source.peer(), source.origin(), source.origin(), source.peer())));
     }
 }

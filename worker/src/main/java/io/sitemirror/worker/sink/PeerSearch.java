@@ -26,10 +26,12 @@ final class PeerSearch {
         @Nullable
         CopyListener onFound(Query query, CopySubscription subscription, CopyStart start);
 
-        /** {@code end} is null if the peer was unreachable or did not answer. */
-        void onNoRecords(Query query, CopyListener.@Nullable End end);
+        void onNoRecords(Query query, CopyListener.End end);
 
-        /** No peer has records. */
+        /** The search is over. {@code peer} has records, but only the origin reaches it. */
+ void onDisconnectedHolder(String peer);
+
+ /** No peer has records. */
         void onFinished();
     }
 
@@ -38,19 +40,20 @@ final class PeerSearch {
     private final Consumer<Runnable> guard;
     private final Queue<Query> queries;
     private final Listener listener;
-    private @Nullable Attempt attempt;
+    private final boolean inquires;
+ private @Nullable Attempt attempt;
 
-    /** {@code guard} runs each event of a peer. */
+    /** {@code guard} runs each event of a peer. With {@code inquires}, the origin asks a peer that is disconnected from this site. */
     PeerSearch(
             SinkContext context,
             OriginPartition origin,
-            List<Query> queries,
-            Consumer<Runnable> guard,
+            List<Query> queries, boolean inquires, Consumer<Runnable> guard,
             Listener listener) {
         peers = context.peers();
         this.origin = origin;
         this.queries = new ArrayDeque<>(queries);
         this.guard = guard;
+ this.inquires = inquires;
         this.listener = listener;
     }
 
@@ -58,18 +61,34 @@ final class PeerSearch {
     boolean advance() {
         if (attempt != null) {
             Query query = attempt.query;
-            boolean late = !query.request().follow()
-                    && attempt.subscription.getUnavailableNanos() >= CopySubscription.UNAVAILABLE_TIMEOUT_NANOS;
-            if (!late && !isUnreachable(query)) {
+            // The origin limits the time of an inquiry.
+            boolean late = !attempt.inquiry && !query.request().follow() && attempt.subscription.getUnavailableNanos() >= CopySubscription.UNAVAILABLE_TIMEOUT_NANOS;
+            boolean unreachable = attempt.inquiry ? peers.isUnreachable(origin.site(), query.peer()) : isUnreachable(query);
+            if (!late && !unreachable) {
                 return true;
             }
+            boolean mayInquire = !attempt.inquiry && !peers.isConnected(query.peer());
             cancel();
-            listener.onNoRecords(query, null);
+            if (mayInquire && startInquiry(query)) {
+                return true;
+            }
+            listener.onNoRecords(query, CopyListener.End.UNREACHABLE);
         }
-        while (!queries.isEmpty() && isUnreachable(queries.element())) {
-            listener.onNoRecords(queries.remove(), null);
+        for (Query query = queries.poll(); query != null; query = queries.poll()) {
+            if (!isUnreachable(query)) {
+                attempt = new Attempt(query, false);
+                return true;
+            }
+            if (startInquiry(query)) {
+                return true;
+            }
+            listener.onNoRecords(query, CopyListener.End.UNREACHABLE);
         }
-        attempt = queries.isEmpty() ? null : new Attempt(queries.remove());
+        return false;
+    }
+
+    private boolean startInquiry(Query query) {
+        attempt = inquires && peers.isConnected(origin.site()) ? new Attempt(query, true) : null;
         return attempt != null;
     }
 
@@ -91,12 +110,14 @@ final class PeerSearch {
 
     private final class Attempt implements CopyListener {
         private final Query query;
-        private final CopySubscription subscription;
+        private final boolean inquiry;
+ private final CopySubscription subscription;
         private @Nullable CopyListener receiver;
 
-        Attempt(Query query) {
+        Attempt(Query query, boolean inquiry) {
             this.query = query;
-            subscription = peers.subscribe(query.peer(), origin, query.request(), this);
+            this.inquiry = inquiry;
+            subscription = inquiry ? peers.inquire(query.peer(), origin, query.request(), this) : peers.subscribe(query.peer(), origin, query.request(), this);
         }
 
         @Override
@@ -128,6 +149,10 @@ final class PeerSearch {
                     return;
                 }
                 PeerSearch.this.cancel();
+                if (end == End.NEXT_RECORDS) {
+                    listener.onDisconnectedHolder(query.peer());
+                    return;
+                }
                 listener.onNoRecords(query, end);
                 if (!advance()) {
                     listener.onFinished();

@@ -49,7 +49,8 @@ final class UpstreamSelector implements PeerSearch.Listener {
     private static final long RELAY_RETRY_INTERVAL_NANOS =
             Duration.ofSeconds(30).toNanos();
 
-    private static final long MAX_CURRENT_LAG_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final long INQUIRY_INTERVAL_NANOS = Duration.ofSeconds(5).toNanos();
+ private static final long MAX_CURRENT_LAG_NANOS = Duration.ofSeconds(1).toNanos();
     private static final long MIN_IDLE_NANOS = Duration.ofSeconds(2).toNanos();
 
     private final SinkContext context;
@@ -65,6 +66,9 @@ final class UpstreamSelector implements PeerSearch.Listener {
     private @Nullable Gap heldGap;
 
     private @Nullable Gap passedGap;
+
+ /** The peer for whose connection {@link #heldGap} waits without a search. */
+ private @Nullable String disconnectedHolder;
 
     /** Where the copy ended when the search started. */
     private @Nullable OriginPosition searchPosition;
@@ -131,9 +135,10 @@ final class UpstreamSelector implements PeerSearch.Listener {
         if (search != null) {
             search.cancel();
             search = null;
-        }
-        heldGap = null;
-    }
+ }
+ heldGap = null;
+ disconnectedHolder = null;
+ }
 
     /** Returns whether the peers have been asked at {@code gap}, and starts to ask them otherwise. */
     boolean mayPassGap(Gap gap) {
@@ -144,8 +149,8 @@ final class UpstreamSelector implements PeerSearch.Listener {
             // A paused copy asks its peers when it continues.
             return context.peers().getPeers(queue.getOrigin()).isEmpty();
         }
-        if (!gap.equals(heldGap)) {
-            startSearch(createRequest(gap), null);
+        if (!gap.equals(heldGap) || isInquiryDue()) {
+            startSearch(createRequest(gap), null, true);
             heldGap = gap;
         }
         return !isHoldingGap();
@@ -157,10 +162,17 @@ final class UpstreamSelector implements PeerSearch.Listener {
 
     /** Returns whether a gap still waits for a peer, even if the queue has dropped the entries after it. */
     boolean isHoldingGap() {
-        if (heldGap != null && !requireNonNull(search).advance()) {
+        if (isInquiryDue()) {
+            endSearch();
+        } else if (heldGap != null && search != null && !search.advance()) {
             finishSearch();
         }
         return heldGap != null;
+    }
+
+    private boolean isInquiryDue() {
+        return disconnectedHolder != null
+                && (context.peers().isConnected(disconnectedHolder) || context.scheduler().getNanoTime() - searchNanos >= INQUIRY_INTERVAL_NANOS);
     }
 
     /** Returns whether the partition is copied from a link's relay, and has no subscription at its connected origin. */
@@ -220,7 +232,7 @@ final class UpstreamSelector implements PeerSearch.Listener {
                 queue.unsubscribe();
             }
             longerCopySite = originServes ? null : longerCopySite;
-        } else if (originServes && longerCopySite != null && queue.getCaughtUpNanos() > searchNanos) {
+        } else if (originServes && longerCopySite != null && heldGap == null && queue.getCaughtUpNanos() > searchNanos) {
             longerCopySite = null;
         }
     }
@@ -237,13 +249,13 @@ final class UpstreamSelector implements PeerSearch.Listener {
         boolean exported = settings.get().isEnabled(getIndex());
         String relay = findRelay();
         if (relay != null) {
-            startSearch(createRequest(Verdict.NONE, null, null), relay);
+            startSearch(createRequest(Verdict.NONE, null, null), relay, false);
             relayed = true;
         } else if (exported && context.peers().isConnected(origin.site())) {
             retryImmediately();
             boolean stalled = queue.takeOriginStall();
             if (stalled || isTailCheckDue()) {
-                startSearch(createRequest(stalled ? Verdict.NONE : Verdict.ACCEPTED, null, null), null);
+                startSearch(createRequest(stalled ? Verdict.NONE : Verdict.ACCEPTED, null, null), null, false);
                 checksTail = !stalled;
             }
         } else if (context.scheduler().getNanoTime() - nextSearchNanos >= 0
@@ -252,7 +264,7 @@ final class UpstreamSelector implements PeerSearch.Listener {
                                 && (!exported || context.peers().isUnreachable(origin.site(), peer)))) {
             startSearch(
                     createRequest(exported ? Verdict.NONE : Verdict.GONE, null, null),
-                    exported ? findLastConnectedPeer() : null);
+                    exported ? findLastConnectedPeer() : null, false);
         }
         if (search != null && !search.advance()) {
             finishSearch();
@@ -275,19 +287,27 @@ final class UpstreamSelector implements PeerSearch.Listener {
     }
 
     @Override
-    public void onNoRecords(PeerSearch.Query query, CopyListener.@Nullable End end) {
-        tailUnchecked |= end == null;
+    public void onNoRecords(PeerSearch.Query query, CopyListener.End end) {
+ boolean unreachable = end == CopyListener.End.UNREACHABLE;
+ tailUnchecked |= unreachable;
         if (!query.request().acceptsGap()) {
             return;
         }
         OriginPosition position = query.request().position();
         boolean formerTopic =
                 !position.topicId().equals(settings.get().topic().origin().topicId());
-        if (formerTopic && heldGap != null && (end == null || end == CopyListener.End.UNSERVED_RECORDS)) {
-            problems.reportUnfinishedTopic(position, query.peer(), end != null);
+        if (formerTopic && heldGap != null && (unreachable || end == CopyListener.End.UNSERVED_RECORDS)) {
+            problems.reportUnfinishedTopic(position, query.peer(), !unreachable);
         } else if (heldGap == null && end == CopyListener.End.UNSERVED_RECORDS && !checksTail) {
             longerCopySite = query.peer();
         }
+    }
+
+    @Override
+    public void onDisconnectedHolder(String peer) {
+        search = null;
+        disconnectedHolder = peer;
+        longerCopySite = peer;
     }
 
     @Override
@@ -363,7 +383,7 @@ final class UpstreamSelector implements PeerSearch.Listener {
         }
         OriginState origin = new OriginState(verdict, start, successor, target.hasTopic(topicId) ? null : topicId);
         return new CopyRequest(
-                position, target, origin, target.lastRecord() == null || !queue.mayMissTombstones(), true, false);
+                position, target, origin, target.lastRecord() == null || !queue.mayMissTombstones(), true, false, null);
     }
 
     private @Nullable String findLastConnectedPeer() {
@@ -374,7 +394,7 @@ final class UpstreamSelector implements PeerSearch.Listener {
     }
 
     /** The stream of {@code followedPeer}, which is asked last, continues when its copy grows. */
-    private void startSearch(@Nullable CopyRequest request, @Nullable String followedPeer) {
+    private void startSearch(@Nullable CopyRequest request, @Nullable String followedPeer, boolean atGap) {
         reset();
         OriginPartition origin = queue.getOrigin();
         List<String> peers = context.peers().getPeers(origin);
@@ -397,7 +417,7 @@ final class UpstreamSelector implements PeerSearch.Listener {
         hasSeveralPeers = peers.size() > 1;
         searchPosition = queue.getCopiedPosition();
         searchNanos = context.scheduler().getNanoTime();
-        search = new PeerSearch(context, origin, queries, guard, this);
+        search = new PeerSearch(context, origin, queries, atGap, guard, this);
     }
 
     private void finishSearch() {

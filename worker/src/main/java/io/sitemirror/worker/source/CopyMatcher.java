@@ -231,8 +231,9 @@ final class CopyMatcher {
             // The origin still has the target's last record, so the segment has not replaced that.
             return null;
         }
-        if (origin.verdict() == Verdict.DIVERGED && compacted && isLast(index) && !lineage.isLost(index)) {
-            // Compaction may have kept this site from verifying that start. The target can ask the origin itself.
+        if (origin.verdict() == Verdict.DIVERGED && (compacted || request.inquiry() != null) && isLast(index) && !lineage.isLost(index)) {
+ // The target can get these records from the origin, and compaction may have kept this site from verifying their start.
+
             return null;
         }
         return new Probe(purpose, index, start);

@@ -315,7 +315,9 @@ final class CopyReader implements LogCursor, LogListener {
         current.startServing(answer.start().getBlockStart(request.position()), answer.holePolicy());
         openCursor(current.getNextCopyOffset());
         listener.onCopyFound(answer.start());
-        sendHistory(current);
+ if (!cancelled) {
+ sendHistory(current);
+ }
     }
 
     private void sendHistory(CopyScan current) {

@@ -1,5 +1,6 @@
 package io.sitemirror.worker.source;
 
+import io.sitemirror.worker.runtime.Scheduler;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.history.OriginHistory;
 import io.sitemirror.worker.offsetsync.map.OffsetMap;
@@ -35,10 +36,17 @@ public final class CopyStates {
     private final Map<TopicIdPartition, Supplier<State>> writers = new HashMap<>();
     private final Map<TopicIdPartition, List<Consumer<State>>> watchers = new HashMap<>();
     private final Executor sinkExecutor;
+ private final InquiryForwarder inquiries;
 
     /** All methods except {@link #watchCopy} belong to {@code sinkExecutor}. */
-    public CopyStates(Executor sinkExecutor) {
+    public CopyStates(Scheduler sinkExecutor) {
         this.sinkExecutor = sinkExecutor;
+        inquiries = new InquiryForwarder(sinkExecutor);
+    }
+
+    /** Any thread may call this method. */
+    public InquiryForwarder getInquiryForwarder() {
+        return inquiries;
     }
 
     public void addWriter(TopicIdPartition copy, Supplier<State> writer) {

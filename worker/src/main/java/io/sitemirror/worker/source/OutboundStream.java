@@ -1,5 +1,7 @@
 package io.sitemirror.worker.source;
 
+import io.sitemirror.client.OriginPartition;
+import io.sitemirror.worker.feed.CopyListener;
 import static java.util.Objects.requireNonNull;
 
 import io.sitemirror.client.OriginPosition;
@@ -238,6 +240,23 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
         return copyRequest != null;
     }
 
+    CopyRequest.@Nullable Inquiry getInquiry() {
+        return copyRequest == null ? null : copyRequest.inquiry();
+    }
+
+    /** Passes the inquiry about the local {@code topic} to the peer, unless that has been done. */
+    void forwardInquiry(String topic) {
+        if (state == State.NOT_EXPORTED) {
+            state = State.OPENING;
+            pendingOpen = context.copies().getInquiryForwarder().forwardInquiry(
+                    new OriginPartition(context.site(), topic, partition.partition()), requireNonNull(copyRequest), context.scheduler(), end -> {
+                        if (state == State.OPENING) {
+                            endCopyStream(end);
+                        }
+                    });
+        }
+    }
+
     /** Starts to serve {@code copy}, or ends the stream if the local topic has been replaced. */
     void applyCopy(RemoteTopic copy) {
         CopyRequest request = requireNonNull(copyRequest);
@@ -366,6 +385,10 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
 
     @Override
     public void onCopyFound(CopyStart start) {
+ if (getInquiry() != null) {
+ endCopyStream(CopyListener.End.NEXT_RECORDS);
+ return;
+ }
         OriginPosition position =
                 start.getBlockStart(requireNonNull(copyRequest).position());
         sendEvent(
@@ -394,12 +417,16 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
 
     @Override
     public void onCopyEnd(boolean hasUnservedRecords) {
+ endCopyStream(hasUnservedRecords ? CopyListener.End.UNSERVED_RECORDS : CopyListener.End.COMPLETE);
+ }
+
+ private void endCopyStream(CopyListener.End end) {
         if (state != State.ENDED) {
             stopReading();
             state = State.ENDED;
             sendEvent(
                     FeedEvent.newBuilder()
-                            .setCopyEnd(FeedEvent.CopyEnd.newBuilder().setHasUnservedRecords(hasUnservedRecords)),
+                            .setCopyEnd(CopyCodec.encodeEnd(end)),
                     buffer.getEndPosition());
         }
     }

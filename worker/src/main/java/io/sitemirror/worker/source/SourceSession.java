@@ -1,5 +1,7 @@
 package io.sitemirror.worker.source;
 
+import io.sitemirror.client.OriginPartition;
+import io.sitemirror.worker.feed.CopyRequest;
 import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.link.Connection;
 import io.sitemirror.worker.proto.FeedEvent;
@@ -128,13 +130,19 @@ final class SourceSession {
 
     /** A copy is served only along a flow from its origin, and never to that origin. */
     private void refreshCopyStream(OutboundStream stream, Map<String, Integer> priorityCache) {
+        CopyRequest.Inquiry inquiry = stream.getInquiry();
+        if (inquiry != null && !inquiry.peer().equals(context.site())) {
+            forwardInquiry(stream, inquiry);
+            return;
+        }
+        // An inquiry comes from the origin, and its answer has no record.
+        String receiver = inquiry == null ? targetSite : inquiry.target();
         TopicCatalog catalog = context.catalog().get();
         RemoteTopic copy = catalog.remoteTopics().get(stream.getTopic());
         if (copy != null
-                && !copy.origin().site().equals(targetSite)
-                && TopicNames.isCopiedTo(context.config().get(), targetSite, copy.origin())) {
+                && copy.origin().site().equals(targetSite) == (inquiry != null) && TopicNames.isCopiedTo(context.config().get(), receiver, copy.origin())) {
             stream.setPriority(getPriority(copy.origin().name(), priorityCache));
-            if (lacksRestriction(stream, copy.origin())) {
+            if (inquiry == null && lacksRestriction(stream, copy.origin())) {
                 stream.onCopyEnd(true);
             } else {
                 stream.applyCopy(copy);
@@ -148,6 +156,15 @@ final class SourceSession {
     private boolean lacksRestriction(OutboundStream stream, OriginTopic topic) {
         return stream.getRestrictionTimeMs() < topic.getRestrictionTimeMs()
                 && !context.config().get().replication().isAclExempt(topic.name());
+    }
+
+    private void forwardInquiry(OutboundStream stream, CopyRequest.Inquiry inquiry) {
+        String prefix = OriginPartition.getRemoteTopicName(context.site(), "");
+        if (inquiry.target().equals(targetSite) && stream.getTopic().startsWith(prefix) && context.config().get().sites().containsKey(inquiry.peer())) {
+            stream.forwardInquiry(stream.getTopic().substring(prefix.length()));
+        } else {
+            stream.onCopyEnd(false);
+        }
     }
 
     private int getPriority(String originTopic, Map<String, Integer> priorityCache) {

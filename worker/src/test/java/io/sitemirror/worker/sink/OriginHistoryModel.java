@@ -112,6 +112,14 @@ final class OriginHistoryModel {
         return !passed.isEmpty();
     }
 
+    /** Returns whether {@code holder} has a record that both the origin and {@code site} lack. */
+    boolean hasOnlyCopyOfRecords(ThreeSiteFixture.Site holder, ThreeSiteFixture.Site site) {
+        BitSet numbers = getHeldNumbers(holder);
+        getCopiedNumbers(site).forEach(numbers::clear);
+        getOriginNumbers().forEach(numbers::clear);
+        return !numbers.isEmpty();
+    }
+
     /** Returns the records that the copy at {@code site} holds now. */
     BitSet getHeldNumbers(ThreeSiteFixture.Site site) {
         Copy copy = readCopy(site);

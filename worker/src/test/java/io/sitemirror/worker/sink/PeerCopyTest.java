@@ -404,9 +404,7 @@ class PeerCopyTest {
                                 start,
                                 TargetCopy.createEmpty(true),
                                 new OriginState(OriginState.Verdict.NONE, null, null, null),
-                                true,
-                                true,
-                                true),
+                                true, true, true, null),
                         new CopyListener() {
                             @Override
                             public void onHistory(OriginHistory history, long segmentHistoryId) {}
@@ -438,11 +436,48 @@ class PeerCopyTest {
         partition.startNewTopic();
         partition.appendRecords(1);
         sites.harbor.receiveTopicList();
-        sites.heal(sites.north, sites.harbor);
-        sites.advanceMillis(5_000);
+ sites.isolate(sites.east);
+ sites.heal(sites.north, sites.harbor); sites.advanceMillis(10_000);
 
         assertThat(partition.getCopiedNumbers(sites.harbor)).containsExactly(0, 1, 2, 3, 4, 25);
         assertThat(sites.harbor.getProblemKinds()).contains(PartitionProblems.FORMER_TOPIC_UNFINISHED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void waitsAtALostTailWhileOnlyTheOriginReachesItsHolder(boolean operatorEndsWait) {
+        lagHarbor(() -> IntStream.range(0, 20).forEach(index -> partition.appendRecords(1)));
+        partition.loseTail(10, false);
+        partition.appendRecords(1);
+
+        sites.heal(sites.north, sites.harbor);
+        sites.advanceMillis(60_000);
+        assertHarborHas(10);
+        assertThat(sites.harbor.getProblemKinds()).contains(LongerCopyReporter.LONGER_COPY_AT_PEER);
+
+        if (operatorEndsWait) {
+            sites.harbor.config.set(TestConfigs.createThreeSites("flows: [{from: north, to: harbor}]"));
+        } else {
+            sites.heal(sites.east, sites.harbor);
+        }
+        sites.advanceMillis(10_000);
+        assertThat(partition.getCopiedNumbers(sites.harbor)).hasSize(operatorEndsWait ? 11 : 26).endsWith(25);
+        assertThat(sites.harbor.getProblemKinds()).doesNotContain(LongerCopyReporter.LONGER_COPY_AT_PEER);
+    }
+
+    @Test
+    void passesAnElectionAndACommonLostTailWhileOnlyTheOriginReachesThePeer() {
+        sites.cut(sites.east, sites.harbor);
+        sites.advanceMillis(10_000);
+        partition.getOriginLog().electLeader();
+        partition.appendRecords(5);
+        sites.advanceMillis(1_000);
+        assertHarborHas(10);
+
+        partition.loseTail(5, false);
+        partition.appendRecords(5);
+        sites.advanceMillis(2_000);
+        assertHarborHas(15);
     }
 
     @Test

@@ -17,7 +17,9 @@ final class SurvivorSimulation implements AutoCloseable {
     private static final int PARTITION_COUNT = 2;
     private static final int EPISODE_COUNT = 3;
     private static final long CONVERGENCE_TIMEOUT_MS = 90_000;
-    private static final boolean TRACE = Boolean.getBoolean("simulation.trace");
+ private static final long CUT_DURATION_MS = 30_000;
+    private static final long MAX_RETURN_DELAY_NANOS = 2_000_000_000L;
+ private static final boolean TRACE = Boolean.getBoolean("simulation.trace");
     private static final List<Outcome> OUTCOMES = List.of(Outcome.values());
 
     private enum Outcome {
@@ -97,8 +99,9 @@ final class SurvivorSimulation implements AutoCloseable {
             lags = episode < EPISODE_COUNT - 1 && outcome != Outcome.EMPTY && random.nextInt(4) == 0;
             returnOrigin(outcome, lags ? List.of(survivors.get(random.nextInt(2))) : survivors);
             if (!lags) {
-                waitForConvergence(true);
+                waitWhileSurvivorsAreCut();
                 healSurvivors();
+                waitForConvergence(true);
             }
             if (outcome == Outcome.EMPTY) {
                 sites.createOriginTopic();
@@ -121,7 +124,7 @@ final class SurvivorSimulation implements AutoCloseable {
 
     /** Returns whether the origin has been declared lost. Until then, a copy may wait visibly where only that is safe. */
     private boolean keepOriginDark() {
-        if (!advanceUntilEqual(false)) {
+        if (!advanceUntilEqual(false, CONVERGENCE_TIMEOUT_MS)) {
             trace("a copy waits: " + describeMissingRecords(false));
             assertThat(hasTrimmed || hasPassedUnasked || (hasCompacted && !assignsHistoryIds))
                     .as("a reason to wait for the origin; %s", describeMissingRecords(false))
@@ -157,9 +160,14 @@ final class SurvivorSimulation implements AutoCloseable {
         }
         sites.north.restartWorker(0, () -> partitions.forEach(partition -> damageOrigin(partition, outcome)));
         sites.north.assignShards(0);
-        boolean reverses = reachedSites.size() > 1 && random.nextBoolean();
+        long returnNanos = sites.simulation.getNanoTime();
+ boolean reverses = reachedSites.size() > 1 && random.nextBoolean();
         for (Site site : reverses ? List.of(sites.harbor, sites.east) : reachedSites) {
             trace("origin returns to " + site.name);
+            // The origin reports a site as unreachable after 3 s, which must include the time to reconnect.
+            if (sites.simulation.getNanoTime() - returnNanos > MAX_RETURN_DELAY_NANOS) {
+                excuseSitesWithIsolatedPeer();
+            }
             sites.heal(sites.north, site);
             runSteps(random.nextInt(3), outcome != Outcome.EMPTY, false);
             site.receiveTopicList();
@@ -267,22 +275,43 @@ final class SurvivorSimulation implements AutoCloseable {
         survivors.forEach(site -> site.cluster.setFaultProbability(0));
     }
 
-    /** P8 does not cover the records that a site has passed with its origin while their only holder was unreachable. */
     private void healSurvivors() {
-        if (sites.network.areSitesConnected("east", "harbor")) {
-            return;
-        }
+        excuseSitesWithIsolatedPeer();
         sites.heal(sites.east, sites.harbor);
+    }
+
+    /** P8 does not cover the records that a site has passed with its origin while no site reached their only holder. */
+    private void excuseSitesWithIsolatedPeer() {
         for (Site site : survivors) {
-            for (OriginHistoryModel partition : partitions) {
-                hasPassedUnasked |=
-                        sites.network.areSitesConnected("north", site.name) && partition.excuseLostRecords(site);
+            Site peer = getPeer(site);
+            if (isConnected(sites.north, site) && !isConnected(site, peer) && !isConnected(sites.north, peer)) {
+                partitions.forEach(partition -> hasPassedUnasked |= partition.excuseLostRecords(site));
             }
         }
     }
 
+    /** A site may wait for a peer that only the origin reaches, if it reports that and the peer has such records. */
+    private void waitWhileSurvivorsAreCut() {
+        if (isConnected(sites.east, sites.harbor) || advanceUntilEqual(true, CUT_DURATION_MS)) {
+            return;
+        }
+        for (Site site : survivors) {
+            if (partitions.stream().anyMatch(partition -> !findMissingRecords(partition, site, true).isEmpty())) {
+                trace(site.name + " waits for its peer");
+                assertThat(site.getProblemKinds()).as("problems; %s", describeMissingRecords(true)).contains(LongerCopyReporter.LONGER_COPY_AT_PEER);
+                assertThat(partitions)
+                        .as("a reason to wait for the peer; %s", describeMissingRecords(true))
+                        .anyMatch(partition -> partition.hasOnlyCopyOfRecords(getPeer(site), site));
+            }
+        }
+    }
+
+    private boolean isConnected(Site first, Site second) {
+        return sites.network.areSitesConnected(first.name, second.name);
+    }
+
     private void waitForConvergence(boolean originServes) {
-        if (!advanceUntilEqual(originServes) && !assignsHistoryIds && (hasCompacted || hasPassedUnasked)) {
+        if (!advanceUntilEqual(originServes, CONVERGENCE_TIMEOUT_MS) && !assignsHistoryIds && (hasCompacted || hasPassedUnasked)) {
             // An origin of release 023d4171 leaves nothing that relates two copies without a common last record.
             lackedHistoryIds = true;
             survivors.forEach(site -> partitions.forEach(partition -> partition.excuseLostRecords(site)));
@@ -291,10 +320,10 @@ final class SurvivorSimulation implements AutoCloseable {
         assertThat(describeMissingRecords(originServes)).isEmpty();
     }
 
-    private boolean advanceUntilEqual(boolean originServes) {
+    private boolean advanceUntilEqual(boolean originServes, long timeoutMs) {
         // A copy can still get queued records, or a repeated one, after both have first been equal.
         int equalCount = 0;
-        for (long waitedMs = 0; waitedMs < CONVERGENCE_TIMEOUT_MS && equalCount < 3; waitedMs += 1_000) {
+        for (long waitedMs = 0; waitedMs < timeoutMs && equalCount < 3; waitedMs += 1_000) {
             sites.advanceMillis(1_000);
             equalCount = describeMissingRecords(originServes).isEmpty() ? equalCount + 1 : 0;
         }
@@ -323,8 +352,7 @@ final class SurvivorSimulation implements AutoCloseable {
     }
 
     private BitSet findMissingRecords(OriginHistoryModel partition, Site site, boolean originServes) {
-        BitSet missingNumbers = sites.network.areSitesConnected("east", "harbor")
-                ? partition.getHeldNumbers(getPeer(site))
+        BitSet missingNumbers = isConnected(sites.east, sites.harbor) ? partition.getHeldNumbers(getPeer(site))
                 : new BitSet();
         partition.removeExcusedNumbers(site, missingNumbers);
         if (originServes) {
