@@ -80,8 +80,12 @@ final class CopyLineage {
                 map.segments().get(index).historyId(), map.getSegmentEnd(index).topicId(), offset);
     }
 
-    /** Returns whether the origin's chain, as the target knows it, lacks the segment's end. */
+    /** Returns whether the target knows the ID of the segment's end as a lost one. */
     boolean isLost(int index) {
+        return isOffChain(index) && target.history().findEntry(identifyEnd(index).historyId()) != null;
+    }
+
+    private boolean isOffChain(int index) {
         long id = identifyEnd(index).historyId();
         return id != NO_ID && target.history().chain().stream().noneMatch(entry -> entry.id() == id);
     }
@@ -97,7 +101,7 @@ final class CopyLineage {
                         new HistoryPosition(entry.topicId(), entry.leaderEpoch(), Long.MAX_VALUE, entry.id()),
                         true);
         return commonEnd == UNKNOWN_OFFSET
-                ? entry != null && isLost(index)
+                ? entry != null && isOffChain(index)
                 : commonEnd <= successor.offset()
                         && commonEnd < map.getSegmentEnd(index).offset();
     }
