@@ -231,7 +231,7 @@ final class CopyMatcher {
             // The origin still has the target's last record, so the segment has not replaced that.
             return null;
         }
-        if (origin.verdict() == Verdict.DIVERGED && (compacted || request.inquiry() != null) && isLast(index) && !lineage.isLost(index)) {
+        if (origin.verdict() == Verdict.DIVERGED && compacted && isLast(index) && !lineage.isLost(index)) {
  // The target can get these records from the origin, and compaction may have kept this site from verifying their start.
 
             return null;
@@ -268,7 +268,7 @@ final class CopyMatcher {
             return null;
         }
         finish();
-        if (target.segmentHasRecord() && leadsToPosition(index, finding)) {
+        if (target.segmentHasRecord() && leadsToPosition(index, finding) && !isHeldTail(index, finding.next())) {
             followsPosition = true;
             addSegmentProbes(index + 1);
             return offerRecords(index, position, finding, origin.verdict() == Verdict.DIVERGED);
@@ -278,6 +278,21 @@ final class CopyMatcher {
         }
         addSegmentProbes(index + 1);
         return null;
+    }
+
+    /** A target that has returned to a point before the divergence meets the start of its own lost tail again. */
+    private boolean isHeldTail(int index, @Nullable RecordFingerprint next) {
+        if (next == null || origin.successor() == null) {
+            return false;
+        }
+        long passedEnd = lineage.findPassedEnd(index);
+        return passedEnd == UNKNOWN_OFFSET
+                ? !isLast(index) && next.coordinates().leaderEpoch() < target.minLeaderEpoch() && isEndHeld(index)
+                : passedEnd > next.coordinates().offset();
+    }
+
+    private boolean isEndHeld(int index) {
+        return target.segmentEnds().stream().anyMatch(end -> end.toOriginPosition().equals(map.getSegmentEnd(index)));
     }
 
     /** Returns whether the offsets that the target has passed after its last record are those of the anchor's history. */
@@ -362,6 +377,9 @@ final class CopyMatcher {
                 || (kind == Hole.COMPACTED && request.acceptsCompaction())
                 || lost
                 || originLacks(end.topicId(), endOffset);
+        if (next != null && request.inquiry() != null && !(diverged || successor != null || holdsLostRecords(index, nextOffset))) {
+            return null;
+        }
         if (next == null && !(request.follow() && isLast(index))) {
             if (!isLast(index) && !mayPass.test(hole, end.offset())) {
                 refuse();
@@ -449,6 +467,12 @@ final class CopyMatcher {
         return (listSegments().anyMatch(index -> hasTopic(index, topicId))
                         && !hasTopic(map.segments().size() - 1, topicId))
                 || (passedByLoss && topicId.equals(position.topicId()) && endOffset <= position.offset());
+    }
+
+    /** Returns whether the origin is known to lack a record of the segment at or after {@code offset}. */
+    private boolean holdsLostRecords(int index, long offset) {
+        OriginPosition end = map.getSegmentEnd(index);
+        return originLacks(end.topicId(), offset + 1) || isReplacedBefore(index, end.offset() - 1) || lineage.isLost(index);
     }
 
     /** Returns whether a later segment shows that the origin has lost the segment's records from {@code offset} on. */
