@@ -1,12 +1,12 @@
 package io.sitemirror.worker.feed;
 
-import io.sitemirror.worker.proto.FeedEvent;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.history.HistoryCodec;
 import io.sitemirror.worker.history.HistoryEntry;
 import io.sitemirror.worker.history.HistoryPosition;
 import io.sitemirror.worker.history.OriginHistory;
 import io.sitemirror.worker.kafka.TopicIds;
+import io.sitemirror.worker.proto.FeedEvent;
 import io.sitemirror.worker.proto.FeedPosition;
 import io.sitemirror.worker.proto.FeedRequest;
 import io.sitemirror.worker.proto.FeedRequest.CopyOptions;
@@ -33,7 +33,10 @@ public final class CopyCodec {
                 decodeOrigin(topicId, options),
                 options.getAcceptsCompaction(),
                 options.getAcceptsGap(),
-                options.getFollow(), options.getInquiredSite().isEmpty() ? null : new CopyRequest.Inquiry(options.getInquiringSite(), options.getInquiredSite()));
+                options.getFollow(),
+                options.getInquiredSite().isEmpty()
+                        ? null
+                        : new CopyRequest.Inquiry(options.getInquiringSite(), options.getInquiredSite()));
     }
 
     static CopyOptions encodeOptions(CopyRequest request) {
@@ -42,9 +45,10 @@ public final class CopyCodec {
                 .setAcceptsGap(request.acceptsGap())
                 .setFollow(request.follow());
         if (request.inquiry() != null) {
- options.setInquiringSite(request.inquiry().target()).setInquiredSite(request.inquiry().peer());
- }
- encodeTarget(request.target(), options);
+            options.setInquiringSite(request.inquiry().target())
+                    .setInquiredSite(request.inquiry().peer());
+        }
+        encodeTarget(request.target(), options);
         encodeOrigin(request.origin(), options);
         return options.build();
     }

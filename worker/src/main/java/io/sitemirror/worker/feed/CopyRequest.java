@@ -1,7 +1,7 @@
 package io.sitemirror.worker.feed;
 
-import org.jspecify.annotations.Nullable;
 import io.sitemirror.client.OriginPosition;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks a peer for the origin records that follow {@code position} in the peer's copy.
@@ -20,12 +20,14 @@ public record CopyRequest(
         OriginState origin,
         boolean acceptsCompaction,
         boolean acceptsGap,
-        boolean follow, @Nullable Inquiry inquiry) {
+        boolean follow,
+        @Nullable Inquiry inquiry) {
     /** The origin forwards the request of {@code target} to {@code peer}, because those two are not connected. */
     public record Inquiry(String target, String peer) {}
 
     public CopyRequest asInquiry(String targetSite, String peer) {
-        return new CopyRequest(position, target, origin, acceptsCompaction, acceptsGap, false, new Inquiry(targetSite, peer));
+        return new CopyRequest(
+                position, target, origin, acceptsCompaction, acceptsGap, false, new Inquiry(targetSite, peer));
     }
 
     public CopyRequest withoutGap() {

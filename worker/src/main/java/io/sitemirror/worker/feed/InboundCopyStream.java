@@ -78,13 +78,15 @@ final class InboundCopyStream extends InboundStream implements CopySubscription 
     /** Returns the peer's sink owners, because only the writer of a copy has its current offset map. */
     @Override
     List<WorkerInfo> getServers(SiteAssignment assignment) {
-        return isServedByOrigin() ? super.getServers(assignment) : assignment.sinkOwners().getOrDefault(getPartition().site(), List.of());
+        return isServedByOrigin()
+                ? super.getServers(assignment)
+                : assignment.sinkOwners().getOrDefault(getPartition().site(), List.of());
     }
 
     @Override
     boolean isServedByOrigin() {
- return peer.equals(getPartition().site());
- }
+        return peer.equals(getPartition().site());
+    }
 
     @Override
     void joinSession(FeedSession newSession, long newStreamId) {

@@ -162,11 +162,13 @@ public final class LinkFeed implements OriginFeed, AutoCloseable {
         }
 
         @Override
-        public CopySubscription inquire(String peer, OriginPartition partition, CopyRequest request, CopyListener listener) {
+        public CopySubscription inquire(
+                String peer, OriginPartition partition, CopyRequest request, CopyListener listener) {
             return subscribe(partition.site(), partition, request.asInquiry(site, peer), listener);
         }
 
-        @Override public CopySubscription subscribe(
+        @Override
+        public CopySubscription subscribe(
                 String peer, OriginPartition partition, CopyRequest request, CopyListener listener) {
             return routeStream(
                     new InboundCopyStream(peer, partition, request, listener, scheduler, creditPool, streams::remove));

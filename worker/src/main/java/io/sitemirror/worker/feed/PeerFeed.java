@@ -26,8 +26,8 @@ public interface PeerFeed {
     void setConnectionListener(Runnable listener);
 
     /** Asks {@code peer} through the origin whether it has records for {@code request}. The only event is the end. */
- CopySubscription inquire(String peer, OriginPartition partition, CopyRequest request, CopyListener listener);
+    CopySubscription inquire(String peer, OriginPartition partition, CopyRequest request, CopyListener listener);
 
- /** Streams the copy of {@code partition} at {@code peer}. Until the peer answers, the request outlives connections. */
+    /** Streams the copy of {@code partition} at {@code peer}. Until the peer answers, the request outlives connections. */
     CopySubscription subscribe(String peer, OriginPartition partition, CopyRequest request, CopyListener listener);
 }

@@ -29,9 +29,9 @@ final class PeerSearch {
         void onNoRecords(Query query, CopyListener.End end);
 
         /** The search is over. {@code peer} has records, but only the origin reaches it. */
- void onDisconnectedHolder(String peer);
+        void onDisconnectedHolder(String peer);
 
- /** No peer has records. */
+        /** No peer has records. */
         void onFinished();
     }
 
@@ -41,19 +41,21 @@ final class PeerSearch {
     private final Queue<Query> queries;
     private final Listener listener;
     private final boolean inquires;
- private @Nullable Attempt attempt;
+    private @Nullable Attempt attempt;
 
     /** {@code guard} runs each event of a peer. With {@code inquires}, the origin asks a peer that is disconnected from this site. */
     PeerSearch(
             SinkContext context,
             OriginPartition origin,
-            List<Query> queries, boolean inquires, Consumer<Runnable> guard,
+            List<Query> queries,
+            boolean inquires,
+            Consumer<Runnable> guard,
             Listener listener) {
         peers = context.peers();
         this.origin = origin;
         this.queries = new ArrayDeque<>(queries);
         this.guard = guard;
- this.inquires = inquires;
+        this.inquires = inquires;
         this.listener = listener;
     }
 
@@ -62,8 +64,11 @@ final class PeerSearch {
         if (attempt != null) {
             Query query = attempt.query;
             // The origin limits the time of an inquiry.
-            boolean late = !attempt.inquiry && !query.request().follow() && attempt.subscription.getUnavailableNanos() >= CopySubscription.UNAVAILABLE_TIMEOUT_NANOS;
-            boolean unreachable = attempt.inquiry ? peers.isUnreachable(origin.site(), query.peer()) : isUnreachable(query);
+            boolean late = !attempt.inquiry
+                    && !query.request().follow()
+                    && attempt.subscription.getUnavailableNanos() >= CopySubscription.UNAVAILABLE_TIMEOUT_NANOS;
+            boolean unreachable =
+                    attempt.inquiry ? peers.isUnreachable(origin.site(), query.peer()) : isUnreachable(query);
             if (!late && !unreachable) {
                 return true;
             }
@@ -111,13 +116,15 @@ final class PeerSearch {
     private final class Attempt implements CopyListener {
         private final Query query;
         private final boolean inquiry;
- private final CopySubscription subscription;
+        private final CopySubscription subscription;
         private @Nullable CopyListener receiver;
 
         Attempt(Query query, boolean inquiry) {
             this.query = query;
             this.inquiry = inquiry;
-            subscription = inquiry ? peers.inquire(query.peer(), origin, query.request(), this) : peers.subscribe(query.peer(), origin, query.request(), this);
+            subscription = inquiry
+                    ? peers.inquire(query.peer(), origin, query.request(), this)
+                    : peers.subscribe(query.peer(), origin, query.request(), this);
         }
 
         @Override

@@ -336,12 +336,14 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
         return stalled;
     }
 
-    /** Returns the position after the blocks that precede the next discontinuity, or null if there are none. */
+    /** Returns the position after the blocks that precede the next divergence or loss, or null if there are none. */
     @Nullable
     OriginPosition findQueuedEnd() {
         OriginPosition end = null;
         for (Entry entry : entries) {
-            if (entry instanceof Discontinuity) {
+            if (entry instanceof Discontinuity next
+                    && position != null
+                    && next.position().topicId().equals((end == null ? position : end).topicId())) {
                 break;
             }
             end = entry instanceof Records records ? records.block().nextPosition() : end;

@@ -81,7 +81,7 @@ final class SinkTask {
         longerCopies = new LongerCopyReporter(context.problems());
         appendScheduler = new AppendScheduler(scheduler);
         context.peers().setConnectionListener(this::updateUpstreams);
- context.copies().getInquiryForwarder().setPeers(context.peers());
+        context.copies().getInquiryForwarder().setPeers(context.peers());
         subscriptions = List.of(
                 config.subscribe(scheduler, unused -> reconcileShards()),
                 catalog.subscribe(scheduler, unused -> reconcileShards()),

@@ -1,7 +1,5 @@
 package io.sitemirror.worker.sink;
 
-import static java.util.Objects.requireNonNull;
-
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.config.StartPosition;
@@ -50,7 +48,7 @@ final class UpstreamSelector implements PeerSearch.Listener {
             Duration.ofSeconds(30).toNanos();
 
     private static final long INQUIRY_INTERVAL_NANOS = Duration.ofSeconds(5).toNanos();
- private static final long MAX_CURRENT_LAG_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final long MAX_CURRENT_LAG_NANOS = Duration.ofSeconds(1).toNanos();
     private static final long MIN_IDLE_NANOS = Duration.ofSeconds(2).toNanos();
 
     private final SinkContext context;
@@ -67,8 +65,8 @@ final class UpstreamSelector implements PeerSearch.Listener {
 
     private @Nullable Gap passedGap;
 
- /** The peer for whose connection {@link #heldGap} waits without a search. */
- private @Nullable String disconnectedHolder;
+    /** The peer for whose connection {@link #heldGap} waits without a search. */
+    private @Nullable String disconnectedHolder;
 
     /** Where the copy ended when the search started. */
     private @Nullable OriginPosition searchPosition;
@@ -135,10 +133,10 @@ final class UpstreamSelector implements PeerSearch.Listener {
         if (search != null) {
             search.cancel();
             search = null;
- }
- heldGap = null;
- disconnectedHolder = null;
- }
+        }
+        heldGap = null;
+        disconnectedHolder = null;
+    }
 
     /** Returns whether the peers have been asked at {@code gap}, and starts to ask them otherwise. */
     boolean mayPassGap(Gap gap) {
@@ -172,7 +170,8 @@ final class UpstreamSelector implements PeerSearch.Listener {
 
     private boolean isInquiryDue() {
         return disconnectedHolder != null
-                && (context.peers().isConnected(disconnectedHolder) || context.scheduler().getNanoTime() - searchNanos >= INQUIRY_INTERVAL_NANOS);
+                && (context.peers().isConnected(disconnectedHolder)
+                        || context.scheduler().getNanoTime() - searchNanos >= INQUIRY_INTERVAL_NANOS);
     }
 
     /** Returns whether the partition is copied from a link's relay, and has no subscription at its connected origin. */
@@ -232,7 +231,10 @@ final class UpstreamSelector implements PeerSearch.Listener {
                 queue.unsubscribe();
             }
             longerCopySite = originServes ? null : longerCopySite;
-        } else if (originServes && longerCopySite != null && heldGap == null && queue.getCaughtUpNanos() > searchNanos) {
+        } else if (originServes
+                && longerCopySite != null
+                && heldGap == null
+                && queue.getCaughtUpNanos() > searchNanos) {
             longerCopySite = null;
         }
     }
@@ -264,7 +266,8 @@ final class UpstreamSelector implements PeerSearch.Listener {
                                 && (!exported || context.peers().isUnreachable(origin.site(), peer)))) {
             startSearch(
                     createRequest(exported ? Verdict.NONE : Verdict.GONE, null, null),
-                    exported ? findLastConnectedPeer() : null, false);
+                    exported ? findLastConnectedPeer() : null,
+                    false);
         }
         if (search != null && !search.advance()) {
             finishSearch();
@@ -288,8 +291,8 @@ final class UpstreamSelector implements PeerSearch.Listener {
 
     @Override
     public void onNoRecords(PeerSearch.Query query, CopyListener.End end) {
- boolean unreachable = end == CopyListener.End.UNREACHABLE;
- tailUnchecked |= unreachable;
+        boolean unreachable = end == CopyListener.End.UNREACHABLE;
+        tailUnchecked |= unreachable;
         if (!query.request().acceptsGap()) {
             return;
         }

@@ -82,7 +82,8 @@ final class CopyLineage {
 
     /** Returns whether the target knows the ID of the segment's end as a lost one. */
     boolean isLost(int index) {
-        return isOffChain(index) && target.history().findEntry(identifyEnd(index).historyId()) != null;
+        return isOffChain(index)
+                && target.history().findEntry(identifyEnd(index).historyId()) != null;
     }
 
     private boolean isOffChain(int index) {

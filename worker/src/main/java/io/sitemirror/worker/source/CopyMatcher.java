@@ -232,7 +232,8 @@ final class CopyMatcher {
             return null;
         }
         if (origin.verdict() == Verdict.DIVERGED && compacted && isLast(index) && !lineage.isLost(index)) {
- // The target can get these records from the origin, and compaction may have kept this site from verifying their start.
+            // The target can get these records from the origin, and compaction may have kept this site from verifying
+            // their start.
 
             return null;
         }
@@ -292,7 +293,8 @@ final class CopyMatcher {
     }
 
     private boolean isEndHeld(int index) {
-        return target.segmentEnds().stream().anyMatch(end -> end.toOriginPosition().equals(map.getSegmentEnd(index)));
+        return target.segmentEnds().stream()
+                .anyMatch(end -> end.toOriginPosition().equals(map.getSegmentEnd(index)));
     }
 
     /** Returns whether the offsets that the target has passed after its last record are those of the anchor's history. */
@@ -377,7 +379,9 @@ final class CopyMatcher {
                 || (kind == Hole.COMPACTED && request.acceptsCompaction())
                 || lost
                 || originLacks(end.topicId(), endOffset);
-        if (next != null && request.inquiry() != null && !(diverged || successor != null || holdsLostRecords(index, nextOffset))) {
+        if (next != null
+                && request.inquiry() != null
+                && !(diverged || successor != null || holdsLostRecords(index, nextOffset))) {
             return null;
         }
         if (next == null && !(request.follow() && isLast(index))) {
@@ -472,7 +476,9 @@ final class CopyMatcher {
     /** Returns whether the origin is known to lack a record of the segment at or after {@code offset}. */
     private boolean holdsLostRecords(int index, long offset) {
         OriginPosition end = map.getSegmentEnd(index);
-        return originLacks(end.topicId(), offset + 1) || isReplacedBefore(index, end.offset() - 1) || lineage.isLost(index);
+        return originLacks(end.topicId(), offset + 1)
+                || isReplacedBefore(index, end.offset() - 1)
+                || lineage.isLost(index);
     }
 
     /** Returns whether a later segment shows that the origin has lost the segment's records from {@code offset} on. */

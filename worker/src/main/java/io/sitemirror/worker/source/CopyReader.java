@@ -72,8 +72,8 @@ final class CopyReader implements LogCursor, LogListener {
     private @Nullable CopyScan scan;
     private @Nullable LogCursor cursor;
 
-    /** The writer had received the origin's records up to this offset when the request arrived. */
-    private long awaitedEndOffset = -1;
+    /** The writer had received the origin's records up to this position when the request arrived. */
+    private @Nullable OriginPosition awaitedEnd;
 
     private long fetchedEndOffset;
     private long caughtUpNanos = Long.MIN_VALUE;
@@ -157,7 +157,7 @@ final class CopyReader implements LogCursor, LogListener {
 
     private void onState(CopyStates.State newState) {
         if (state == null) {
-            awaitedEndOffset = findAwaitedEndOffset(newState.queuedEnd());
+            awaitedEnd = newState.queuedEnd() != null && mayBeLost(newState.queuedEnd()) ? newState.queuedEnd() : null;
         }
         state = newState;
         if (request.follow() && newState.servedByOrigin()) {
@@ -186,24 +186,32 @@ final class CopyReader implements LogCursor, LogListener {
      * Records that the writer has queued may be lost at the origin by now. If the target waits at a new leader epoch,
      * only those of earlier epochs count. Two sites that ask each other therefore never wait for each other.
      */
-    private long findAwaitedEndOffset(@Nullable OriginPosition queuedEnd) {
-        OriginState.Successor successor = request.origin().successor();
-        OriginPosition originStart = request.origin().start();
-        if (queuedEnd != null && !queuedEnd.topicId().equals(request.position().topicId())) {
-            return originStart != null && !originStart.topicId().equals(queuedEnd.topicId()) ? queuedEnd.offset() : -1;
+    private boolean mayBeLost(OriginPosition queuedEnd) {
+        OriginState origin = request.origin();
+        if (!queuedEnd.topicId().equals(request.position().topicId())) {
+            return origin.start() != null
+                    && !queuedEnd.topicId().equals(origin.start().topicId())
+                    && !queuedEnd.topicId().equals(origin.newTopicId());
         }
-        return queuedEnd != null
-                        && queuedEnd.offset() > request.position().offset()
-                        && (successor == null || queuedEnd.leaderEpoch() < successor.leaderEpoch())
-                ? queuedEnd.offset()
-                : -1;
+        return queuedEnd.offset() > request.position().offset()
+                && (origin.successor() == null
+                        || queuedEnd.leaderEpoch() < origin.successor().leaderEpoch());
     }
 
     /** Returns whether the stream continues with what the writer appends to the last segment. */
     private boolean awaitsAppends(CopyStates.State current) {
-        return request.follow()
-                || (current.queuedEnd() != null
-                        && current.map().progress().originEnd().offset() < awaitedEndOffset);
+        OriginPosition queuedEnd = current.queuedEnd();
+        if (request.follow()
+                || awaitedEnd == null
+                || queuedEnd == null
+                || !queuedEnd.topicId().equals(awaitedEnd.topicId())) {
+            return request.follow();
+        }
+        OffsetMap map = current.map();
+        OriginPosition end = map.segments().isEmpty()
+                ? null
+                : map.getSegmentEnd(map.segments().size() - 1);
+        return end == null || !end.topicId().equals(awaitedEnd.topicId()) || end.offset() < awaitedEnd.offset();
     }
 
     /** The copy was truncated or fenced again. Its writer's next state starts the search anew. */
@@ -315,9 +323,9 @@ final class CopyReader implements LogCursor, LogListener {
         current.startServing(answer.start().getBlockStart(request.position()), answer.holePolicy());
         openCursor(current.getNextCopyOffset());
         listener.onCopyFound(answer.start());
- if (!cancelled) {
- sendHistory(current);
- }
+        if (!cancelled) {
+            sendHistory(current);
+        }
     }
 
     private void sendHistory(CopyScan current) {

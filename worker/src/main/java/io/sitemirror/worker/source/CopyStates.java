@@ -1,10 +1,10 @@
 package io.sitemirror.worker.source;
 
-import io.sitemirror.worker.runtime.Scheduler;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.history.OriginHistory;
 import io.sitemirror.worker.offsetsync.map.OffsetMap;
 import io.sitemirror.worker.runtime.Cancellable;
+import io.sitemirror.worker.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -36,7 +36,7 @@ public final class CopyStates {
     private final Map<TopicIdPartition, Supplier<State>> writers = new HashMap<>();
     private final Map<TopicIdPartition, List<Consumer<State>>> watchers = new HashMap<>();
     private final Executor sinkExecutor;
- private final InquiryForwarder inquiries;
+    private final InquiryForwarder inquiries;
 
     /** All methods except {@link #watchCopy} belong to {@code sinkExecutor}. */
     public CopyStates(Scheduler sinkExecutor) {

@@ -1,8 +1,8 @@
 package io.sitemirror.worker.source;
 
-import io.sitemirror.client.OriginPartition;
 import static java.util.Objects.requireNonNull;
 
+import io.sitemirror.client.OriginPartition;
 import io.sitemirror.worker.feed.CopyListener;
 import io.sitemirror.worker.feed.CopyRequest;
 import io.sitemirror.worker.feed.CopyStart;
@@ -34,8 +34,10 @@ public final class InquiryForwarder {
     }
 
     /** Runs {@code onAnswer} once on {@code executor}, the caller's. */
-    Cancellable forwardInquiry(OriginPartition partition, CopyRequest request, Executor executor, Consumer<CopyListener.End> onAnswer) {
-        Forwarding forwarding = new Forwarding(requireNonNull(request.inquiry()), end -> executor.execute(() -> onAnswer.accept(end)));
+    Cancellable forwardInquiry(
+            OriginPartition partition, CopyRequest request, Executor executor, Consumer<CopyListener.End> onAnswer) {
+        Forwarding forwarding =
+                new Forwarding(requireNonNull(request.inquiry()), end -> executor.execute(() -> onAnswer.accept(end)));
         sinkScheduler.execute(() -> forwarding.start(partition, request));
         return () -> sinkScheduler.execute(forwarding::stop);
     }
@@ -60,7 +62,8 @@ public final class InquiryForwarder {
             CopySubscription started = feed.subscribe(inquiry.peer(), partition, request, this);
             subscription = started;
             check = sinkScheduler.scheduleRepeatedly(CHECK_INTERVAL, () -> {
-                if (feed.isUnreachable(inquiry.peer(), inquiry.target()) || started.getUnavailableNanos() >= CopySubscription.UNAVAILABLE_TIMEOUT_NANOS) {
+                if (feed.isUnreachable(inquiry.peer(), inquiry.target())
+                        || started.getUnavailableNanos() >= CopySubscription.UNAVAILABLE_TIMEOUT_NANOS) {
                     onEnd(End.UNREACHABLE);
                 }
             });

@@ -1,11 +1,11 @@
 package io.sitemirror.worker.source;
 
-import io.sitemirror.client.OriginPartition;
-import io.sitemirror.worker.feed.CopyListener;
 import static java.util.Objects.requireNonNull;
 
+import io.sitemirror.client.OriginPartition;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.feed.CopyCodec;
+import io.sitemirror.worker.feed.CopyListener;
 import io.sitemirror.worker.feed.CopyRequest;
 import io.sitemirror.worker.feed.CopyStart;
 import io.sitemirror.worker.feed.FeedProtocol;
@@ -248,12 +248,17 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
     void forwardInquiry(String topic) {
         if (state == State.NOT_EXPORTED) {
             state = State.OPENING;
-            pendingOpen = context.copies().getInquiryForwarder().forwardInquiry(
-                    new OriginPartition(context.site(), topic, partition.partition()), requireNonNull(copyRequest), context.scheduler(), end -> {
-                        if (state == State.OPENING) {
-                            endCopyStream(end);
-                        }
-                    });
+            pendingOpen = context.copies()
+                    .getInquiryForwarder()
+                    .forwardInquiry(
+                            new OriginPartition(context.site(), topic, partition.partition()),
+                            requireNonNull(copyRequest),
+                            context.scheduler(),
+                            end -> {
+                                if (state == State.OPENING) {
+                                    endCopyStream(end);
+                                }
+                            });
         }
     }
 
@@ -385,10 +390,10 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
 
     @Override
     public void onCopyFound(CopyStart start) {
- if (getInquiry() != null) {
- endCopyStream(CopyListener.End.NEXT_RECORDS);
- return;
- }
+        if (getInquiry() != null) {
+            endCopyStream(CopyListener.End.NEXT_RECORDS);
+            return;
+        }
         OriginPosition position =
                 start.getBlockStart(requireNonNull(copyRequest).position());
         sendEvent(
@@ -417,17 +422,14 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
 
     @Override
     public void onCopyEnd(boolean hasUnservedRecords) {
- endCopyStream(hasUnservedRecords ? CopyListener.End.UNSERVED_RECORDS : CopyListener.End.COMPLETE);
- }
+        endCopyStream(hasUnservedRecords ? CopyListener.End.UNSERVED_RECORDS : CopyListener.End.COMPLETE);
+    }
 
- private void endCopyStream(CopyListener.End end) {
+    private void endCopyStream(CopyListener.End end) {
         if (state != State.ENDED) {
             stopReading();
             state = State.ENDED;
-            sendEvent(
-                    FeedEvent.newBuilder()
-                            .setCopyEnd(CopyCodec.encodeEnd(end)),
-                    buffer.getEndPosition());
+            sendEvent(FeedEvent.newBuilder().setCopyEnd(CopyCodec.encodeEnd(end)), buffer.getEndPosition());
         }
     }
 

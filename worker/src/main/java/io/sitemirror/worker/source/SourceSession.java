@@ -140,7 +140,8 @@ final class SourceSession {
         TopicCatalog catalog = context.catalog().get();
         RemoteTopic copy = catalog.remoteTopics().get(stream.getTopic());
         if (copy != null
-                && copy.origin().site().equals(targetSite) == (inquiry != null) && TopicNames.isCopiedTo(context.config().get(), receiver, copy.origin())) {
+                && copy.origin().site().equals(targetSite) == (inquiry != null)
+                && TopicNames.isCopiedTo(context.config().get(), receiver, copy.origin())) {
             stream.setPriority(getPriority(copy.origin().name(), priorityCache));
             if (inquiry == null && lacksRestriction(stream, copy.origin())) {
                 stream.onCopyEnd(true);
@@ -160,7 +161,9 @@ final class SourceSession {
 
     private void forwardInquiry(OutboundStream stream, CopyRequest.Inquiry inquiry) {
         String prefix = OriginPartition.getRemoteTopicName(context.site(), "");
-        if (inquiry.target().equals(targetSite) && stream.getTopic().startsWith(prefix) && context.config().get().sites().containsKey(inquiry.peer())) {
+        if (inquiry.target().equals(targetSite)
+                && stream.getTopic().startsWith(prefix)
+                && context.config().get().sites().containsKey(inquiry.peer())) {
             stream.forwardInquiry(stream.getTopic().substring(prefix.length()));
         } else {
             stream.onCopyEnd(false);

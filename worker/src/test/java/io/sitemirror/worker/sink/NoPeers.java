@@ -33,11 +33,13 @@ final class NoPeers implements PeerFeed {
     public void setConnectionListener(Runnable listener) {}
 
     @Override
-    public CopySubscription inquire(String peer, OriginPartition partition, CopyRequest request, CopyListener listener) {
+    public CopySubscription inquire(
+            String peer, OriginPartition partition, CopyRequest request, CopyListener listener) {
         return subscribe(peer, partition, request, listener);
     }
 
-    @Override public CopySubscription subscribe(
+    @Override
+    public CopySubscription subscribe(
             String peer, OriginPartition partition, CopyRequest request, CopyListener listener) {
         throw new AssertionError("Site " + peer + " is not a peer");
     }

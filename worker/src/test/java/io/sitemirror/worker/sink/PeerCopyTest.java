@@ -404,7 +404,10 @@ class PeerCopyTest {
                                 start,
                                 TargetCopy.createEmpty(true),
                                 new OriginState(OriginState.Verdict.NONE, null, null, null),
-                                true, true, true, null),
+                                true,
+                                true,
+                                true,
+                                null),
                         new CopyListener() {
                             @Override
                             public void onHistory(OriginHistory history, long segmentHistoryId) {}
@@ -436,8 +439,9 @@ class PeerCopyTest {
         partition.startNewTopic();
         partition.appendRecords(1);
         sites.harbor.receiveTopicList();
- sites.isolate(sites.east);
- sites.heal(sites.north, sites.harbor); sites.advanceMillis(10_000);
+        sites.isolate(sites.east);
+        sites.heal(sites.north, sites.harbor);
+        sites.advanceMillis(10_000);
 
         assertThat(partition.getCopiedNumbers(sites.harbor)).containsExactly(0, 1, 2, 3, 4, 25);
         assertThat(sites.harbor.getProblemKinds()).contains(PartitionProblems.FORMER_TOPIC_UNFINISHED);
@@ -461,7 +465,9 @@ class PeerCopyTest {
             sites.heal(sites.east, sites.harbor);
         }
         sites.advanceMillis(10_000);
-        assertThat(partition.getCopiedNumbers(sites.harbor)).hasSize(operatorEndsWait ? 11 : 26).endsWith(25);
+        assertThat(partition.getCopiedNumbers(sites.harbor))
+                .hasSize(operatorEndsWait ? 11 : 26)
+                .endsWith(25);
         assertThat(sites.harbor.getProblemKinds()).doesNotContain(LongerCopyReporter.LONGER_COPY_AT_PEER);
     }
 

@@ -17,9 +17,9 @@ final class SurvivorSimulation implements AutoCloseable {
     private static final int PARTITION_COUNT = 2;
     private static final int EPISODE_COUNT = 3;
     private static final long CONVERGENCE_TIMEOUT_MS = 90_000;
- private static final long CUT_DURATION_MS = 30_000;
+    private static final long CUT_DURATION_MS = 30_000;
     private static final long MAX_RETURN_DELAY_NANOS = 2_000_000_000L;
- private static final boolean TRACE = Boolean.getBoolean("simulation.trace");
+    private static final boolean TRACE = Boolean.getBoolean("simulation.trace");
     private static final List<Outcome> OUTCOMES = List.of(Outcome.values());
 
     private enum Outcome {
@@ -161,7 +161,7 @@ final class SurvivorSimulation implements AutoCloseable {
         sites.north.restartWorker(0, () -> partitions.forEach(partition -> damageOrigin(partition, outcome)));
         sites.north.assignShards(0);
         long returnNanos = sites.simulation.getNanoTime();
- boolean reverses = reachedSites.size() > 1 && random.nextBoolean();
+        boolean reverses = reachedSites.size() > 1 && random.nextBoolean();
         for (Site site : reverses ? List.of(sites.harbor, sites.east) : reachedSites) {
             trace("origin returns to " + site.name);
             // The origin reports a site as unreachable after 3 s, which must include the time to reconnect.
@@ -296,9 +296,13 @@ final class SurvivorSimulation implements AutoCloseable {
             return;
         }
         for (Site site : survivors) {
-            if (partitions.stream().anyMatch(partition -> !findMissingRecords(partition, site, true).isEmpty())) {
+            if (partitions.stream()
+                    .anyMatch(partition ->
+                            !findMissingRecords(partition, site, true).isEmpty())) {
                 trace(site.name + " waits for its peer");
-                assertThat(site.getProblemKinds()).as("problems; %s", describeMissingRecords(true)).contains(LongerCopyReporter.LONGER_COPY_AT_PEER);
+                assertThat(site.getProblemKinds())
+                        .as("problems; %s", describeMissingRecords(true))
+                        .contains(LongerCopyReporter.LONGER_COPY_AT_PEER);
                 assertThat(partitions)
                         .as("a reason to wait for the peer; %s", describeMissingRecords(true))
                         .anyMatch(partition -> partition.hasOnlyCopyOfRecords(getPeer(site), site));
@@ -311,7 +315,9 @@ final class SurvivorSimulation implements AutoCloseable {
     }
 
     private void waitForConvergence(boolean originServes) {
-        if (!advanceUntilEqual(originServes, CONVERGENCE_TIMEOUT_MS) && !assignsHistoryIds && (hasCompacted || hasPassedUnasked)) {
+        if (!advanceUntilEqual(originServes, CONVERGENCE_TIMEOUT_MS)
+                && !assignsHistoryIds
+                && (hasCompacted || hasPassedUnasked)) {
             // An origin of release 023d4171 leaves nothing that relates two copies without a common last record.
             lackedHistoryIds = true;
             survivors.forEach(site -> partitions.forEach(partition -> partition.excuseLostRecords(site)));
@@ -352,8 +358,8 @@ final class SurvivorSimulation implements AutoCloseable {
     }
 
     private BitSet findMissingRecords(OriginHistoryModel partition, Site site, boolean originServes) {
-        BitSet missingNumbers = isConnected(sites.east, sites.harbor) ? partition.getHeldNumbers(getPeer(site))
-                : new BitSet();
+        BitSet missingNumbers =
+                isConnected(sites.east, sites.harbor) ? partition.getHeldNumbers(getPeer(site)) : new BitSet();
         partition.removeExcusedNumbers(site, missingNumbers);
         if (originServes) {
             partition.getOriginNumbers().forEach(missingNumbers::set);

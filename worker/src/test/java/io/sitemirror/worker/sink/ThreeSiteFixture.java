@@ -272,9 +272,9 @@ final class ThreeSiteFixture implements AutoCloseable {
                             () -> false),
                     transport);
             SinkTask sink = null;
- if (equals(north)) {
- copies.getInquiryForwarder().setPeers(feed.createPeerFeed(config::get));
- } else {
+            if (equals(north)) {
+                copies.getInquiryForwarder().setPeers(feed.createPeerFeed(config::get));
+            } else {
                 SinkContext context = new SinkContext(
                         process,
                         cluster.createProduceClient(process),

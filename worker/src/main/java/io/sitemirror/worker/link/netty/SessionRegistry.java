@@ -208,7 +208,7 @@ final class SessionRegistry implements Session.Observer {
         if (!(cause instanceof SSLException || cause instanceof ProtocolException)) {
             return;
         }
-        if (session.isClient() && !wasOpen) {
+        if (session.isClient() && !wasOpen && config.get().sites().containsKey(session.getPeerSite())) {
             problems.report(
                     HANDSHAKE_PROBLEM,
                     session.getPeerSite(),
