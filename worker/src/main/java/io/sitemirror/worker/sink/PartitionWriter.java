@@ -374,7 +374,7 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
                                 CopyRequests.getMap(recorder),
                                 queue.getKnownHistory(),
                                 queue.hasCaughtUp() ? queue.getCaughtUpNanos() : Long.MIN_VALUE,
-                                queue.findQueuedEnd(),
+                                upstreams.waitsForDisconnectedPeer() ? null : queue.findQueuedEnd(),
                                 isActive()
                                         && !queue.isSubscribedToPeer()
                                         && !isBlocked()

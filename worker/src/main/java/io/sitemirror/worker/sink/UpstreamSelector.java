@@ -168,6 +168,11 @@ final class UpstreamSelector implements PeerSearch.Listener {
         return heldGap != null;
     }
 
+    /** The queued records are then not appended soon, so no answer to a peer may wait for them. */
+    boolean waitsForDisconnectedPeer() {
+        return heldGap != null && longerCopySite != null && !context.peers().isConnected(longerCopySite);
+    }
+
     private boolean isInquiryDue() {
         return disconnectedHolder != null
                 && (context.peers().isConnected(disconnectedHolder)

@@ -12,6 +12,7 @@ import io.sitemirror.worker.history.OriginHistory;
 import io.sitemirror.worker.offsetsync.map.OffsetMap;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** What history IDs prove about the segments of a local copy, which are named by index, and a target's copy. */
 final class CopyLineage {
@@ -69,7 +70,11 @@ final class CopyLineage {
     long findPassedEnd(int index) {
         List<HistoryPosition> ends = target.segmentEnds();
         // The origin may not have confirmed the position of a segment without records.
-        return ends.subList(0, target.segmentHasRecord() ? ends.size() : Math.max(0, ends.size() - 1)).stream()
+        return Stream.concat(
+                        Stream.ofNullable(target.getLastRecordEnd()),
+                        ends
+                                .subList(0, target.segmentHasRecord() ? ends.size() : Math.max(0, ends.size() - 1))
+                                .stream())
                 .mapToLong(end -> findCommonEnd(index, end))
                 .max()
                 .orElse(UNKNOWN_OFFSET);

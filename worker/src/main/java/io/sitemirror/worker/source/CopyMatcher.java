@@ -272,10 +272,17 @@ final class CopyMatcher {
         if (target.segmentHasRecord() && leadsToPosition(index, finding) && !isHeldTail(index, finding.next())) {
             followsPosition = true;
             addSegmentProbes(index + 1);
-            return offerRecords(index, position, finding, origin.verdict() == Verdict.DIVERGED);
+            // If the origin has lost only the markers after the last record, a record of a later leader epoch can be
+            // current.
+            boolean followsLostEntry = position.offset() == recordEnd.offset()
+                    || finding.next() == null
+                    || finding.next().coordinates().leaderEpoch() == position.leaderEpoch()
+                    || lineage.isLost(index);
+            return offerRecords(index, position, finding, origin.verdict() == Verdict.DIVERGED && followsLostEntry);
         }
-        if (target.segmentHasRecord() || isLast(index)) {
-            addProbe(createForkProbe(index));
+        Probe fork = createForkProbe(index);
+        if (fork != null && fork.position().offset() >= recordEnd.offset()) {
+            probes.add(fork);
         }
         addSegmentProbes(index + 1);
         return null;

@@ -303,9 +303,12 @@ final class SurvivorSimulation implements AutoCloseable {
                 assertThat(site.getProblemKinds())
                         .as("problems; %s", describeMissingRecords(true))
                         .contains(LongerCopyReporter.LONGER_COPY_AT_PEER);
-                assertThat(partitions)
+                // Without IDs, a record that the origin has compacted looks like a lost one.
+                assertThat((hasCompacted && !assignsHistoryIds)
+                                || partitions.stream()
+                                        .anyMatch(partition -> partition.hasOnlyCopyOfRecords(getPeer(site), site)))
                         .as("a reason to wait for the peer; %s", describeMissingRecords(true))
-                        .anyMatch(partition -> partition.hasOnlyCopyOfRecords(getPeer(site), site));
+                        .isTrue();
             }
         }
     }
