@@ -77,14 +77,6 @@ public interface OffsetTranslator {
         return List.of();
     }
 
-    /**
-     * Returns {@code commit}, which this origin has lost, with a point of divergence if a restore has reused its leader epoch.
-     * After null, the change listener need not be called.
-     */
-    default @Nullable ConvertedCommit markReusedEpoch(TopicPartition partition, ConvertedCommit commit) {
-        return commit;
-    }
-
     /** Returns this worker's evidence about recent leader changes, for {@link #mergeEndedEpochs} at its peers. */
     default List<EndedEpoch> listEndedEpochs() {
         return List.of();

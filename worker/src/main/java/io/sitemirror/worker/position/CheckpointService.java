@@ -14,7 +14,6 @@ import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.offsetsync.OriginHistories;
 import io.sitemirror.worker.position.session.ShardContext;
 import io.sitemirror.worker.position.session.ShardId;
-import io.sitemirror.worker.position.shell.MachineEngine;
 import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.runtime.FaultHandler;
 import io.sitemirror.worker.runtime.ObservableValue;
@@ -105,7 +104,7 @@ public final class CheckpointService implements AutoCloseable {
                     translatorFactory.apply(eventLoop, logs),
                     problems);
             PositionMirror mirror = new PositionMirror(
-                    site, context, transport, membership, config, catalog, new MachineEngine.Factory());
+                    site, context, transport, membership, config, catalog);
             mirror.refillGate.setReleaseListener(onRefillReleased);
             mirror.server.setSourceInspector((target, response, listPositions) -> new ForeignRecordInspector(
                             eventLoop, logs, context.offsets()::findStoredMap, problems, catalog.get(), target)

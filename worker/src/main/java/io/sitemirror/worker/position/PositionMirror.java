@@ -11,7 +11,7 @@ import io.sitemirror.worker.link.Service;
 import io.sitemirror.worker.link.Transport;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.offsetsync.OriginHistories;
-import io.sitemirror.worker.position.engine.ShardEngine;
+import io.sitemirror.worker.position.shell.ShardEngine;
 import io.sitemirror.worker.position.exchange.ExportSession;
 import io.sitemirror.worker.position.exchange.ImportDelayMonitor;
 import io.sitemirror.worker.position.exchange.SiteImporter;
@@ -19,7 +19,7 @@ import io.sitemirror.worker.position.gateway.GatewayServer;
 import io.sitemirror.worker.position.gateway.LogDescriber;
 import io.sitemirror.worker.position.session.ShardContext;
 import io.sitemirror.worker.position.session.ShardPosition;
-import io.sitemirror.worker.position.state.MirrorScope;
+import io.sitemirror.worker.position.shell.MirrorScope;
 import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.runtime.Scheduler;
@@ -84,7 +84,7 @@ final class PositionMirror {
     private final Membership membership;
     private final ObservableValue<MirrorConfig> config;
     private final ObservableValue<TopicCatalog> catalog;
-    private final ShardEngine.Factory engines;
+    private final ShardEngine.Factory engines = new ShardEngine.Factory();
     private final ShardSupervisor supervisor;
     final PositionsServer server;
     private final CopyEndClient copyEndClient;
@@ -104,9 +104,7 @@ final class PositionMirror {
             Transport transport,
             Membership membership,
             ObservableValue<MirrorConfig> config,
-            ObservableValue<TopicCatalog> catalog,
-            ShardEngine.Factory engines) {
-        this.engines = engines;
+            ObservableValue<TopicCatalog> catalog) {
         this.site = site;
         this.transport = new RelayTransport(site, transport, context.scheduler(), membership);
         this.membership = membership;

@@ -10,7 +10,7 @@ import io.sitemirror.worker.link.Connection;
 import io.sitemirror.worker.link.Requests;
 import io.sitemirror.worker.link.Service;
 import io.sitemirror.worker.link.Transport;
-import io.sitemirror.worker.position.engine.ShardEngine;
+import io.sitemirror.worker.position.shell.ShardEngine;
 import io.sitemirror.worker.position.query.GroupMatcher;
 import io.sitemirror.worker.position.query.GroupPage;
 import io.sitemirror.worker.position.query.QueryCircuitBreaker;

@@ -9,7 +9,7 @@ import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.offsetsync.map.GapHeader;
 import io.sitemirror.worker.offsetsync.store.SyncTopic;
 import io.sitemirror.worker.position.shell.DetachedShard;
-import io.sitemirror.worker.position.state.MirrorScope;
+import io.sitemirror.worker.position.shell.MirrorScope;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.status.ProblemRegistry;
 import io.sitemirror.worker.testing.ManualScheduler;

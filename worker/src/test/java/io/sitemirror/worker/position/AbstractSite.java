@@ -7,10 +7,9 @@ import io.sitemirror.worker.coordination.WorkerInfo;
 import io.sitemirror.worker.kafka.group.GroupRecord;
 import io.sitemirror.worker.link.Transport;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
-import io.sitemirror.worker.position.engine.ShardEngine;
+import io.sitemirror.worker.position.shell.ShardEngine;
 import io.sitemirror.worker.position.session.ShardContext;
 import io.sitemirror.worker.position.session.ShardId;
-import io.sitemirror.worker.position.shell.MachineEngine;
 import io.sitemirror.worker.proto.GroupSummary;
 import io.sitemirror.worker.proto.PositionsRequest;
 import io.sitemirror.worker.proto.PositionsResponse;
@@ -60,7 +59,7 @@ abstract class AbstractSite {
                     translator,
                     problems);
             mirror = new PositionMirror(
-                    name, context, transport, membership, mesh.config, catalog, new MachineEngine.Factory());
+                    name, context, transport, membership, mesh.config, catalog);
             mirror.start();
             mirror.enableShards();
         }

@@ -2,8 +2,7 @@ package io.sitemirror.worker.position;
 
 import io.sitemirror.worker.offsetsync.ConvertedCommit;
 import io.sitemirror.worker.position.core.Position;
-import io.sitemirror.worker.position.engine.ShardEngine;
-import io.sitemirror.worker.position.shell.MachineEngine;
+import io.sitemirror.worker.position.shell.ShardEngine;
 import java.util.Map;
 import java.util.TreeMap;
 import org.apache.kafka.common.TopicPartition;
@@ -16,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 record HeldPosition(Map<String, ConvertedCommit> checkpointsBySite, long reachedOffset) {
     static @Nullable HeldPosition find(ShardEngine engine, String group, TopicPartition partition) {
-        Position position = ((MachineEngine) engine).findPosition(group, partition);
+        Position position = engine.findPosition(group, partition);
         if (position == null) {
             return null;
         }

@@ -10,7 +10,7 @@ import io.sitemirror.worker.kafka.TopicIds;
 import io.sitemirror.worker.kafka.group.GroupWriter.KeyValue;
 import io.sitemirror.worker.position.session.ShardPosition;
 import io.sitemirror.worker.position.shell.DetachedShard;
-import io.sitemirror.worker.position.state.MirrorScope;
+import io.sitemirror.worker.position.shell.MirrorScope;
 import io.sitemirror.worker.proto.CheckpointGeneration;
 import io.sitemirror.worker.proto.StoredCheckpointKey;
 import io.sitemirror.worker.proto.StoredPositionBlock;

@@ -198,46 +198,6 @@ final class OriginTranslator extends PartitionTranslator {
                 : log.createPosition(offset, offset < position.offset() ? Kind.DIVERGED : Kind.EXACT);
     }
 
-    /** The restart that lost {@code commit} began a leader epoch, so only a lost history can have reached that epoch before. */
-    @Nullable
-    ConvertedCommit markReusedEpoch(ConvertedCommit commit) {
-        if (!commit.position().topicId().equals(getPartition().topicId())) {
-            return commit;
-        }
-        if (!log.isLoaded() || !log.checkLeaderEpoch(commit.position().leaderEpoch())) {
-            return null;
-        }
-        if (commit.position().leaderEpoch() < log.getLeaderEpoch()) {
-            return limitToPreviousEpoch(commit);
-        }
-        long startOffset = findCurrentEpochStart();
-        OriginPosition divergence = new OriginPosition(getPartition().topicId(), log.getLeaderEpoch() - 1, startOffset);
-        OriginGap tail = new OriginGap(commit.position(), divergence);
-        if (startOffset == LocalLog.PENDING || !tail.isLostTail()) {
-            return startOffset == LocalLog.PENDING ? null : commit;
-        }
-        return new ConvertedCommit(
-                        commit.position(), commit.exact(), Objects.requireNonNullElse(commit.gaps(), List.of()))
-                .markLostTail(List.of(tail));
-    }
-
-    /**
-     * A past epoch may have been reused too, if another election followed the restart. The result translates to the start of
-     * that epoch here. Its lower offset shows the loss to the other sites, which keep {@code commit}.
-     */
-    private static ConvertedCommit limitToPreviousEpoch(ConvertedCommit commit) {
-        OriginPosition position = commit.position();
-        if (position.leaderEpoch() <= 0
-                || position.offset() == 0
-                || OriginGap.findDivergence(position, commit.gaps()) != null) {
-            return commit;
-        }
-        return new ConvertedCommit(
-                new OriginPosition(position.topicId(), position.leaderEpoch() - 1, position.offset() - 1),
-                commit.exact(),
-                commit.gaps());
-    }
-
     private long findCurrentEpochStart() {
         LogPosition previousEnd =
                 log.getLeaderEpoch() == 0 ? LogPosition.ofOffset(0) : log.findEpochEnd(log.getLeaderEpoch() - 1);

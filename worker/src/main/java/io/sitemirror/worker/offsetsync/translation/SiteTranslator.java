@@ -310,13 +310,6 @@ public final class SiteTranslator implements OffsetTranslator {
     }
 
     @Override
-    public @Nullable ConvertedCommit markReusedEpoch(TopicPartition partition, ConvertedCommit commit) {
-        return getTranslator(partition) instanceof OriginTranslator translator
-                ? translator.markReusedEpoch(commit)
-                : commit;
-    }
-
-    @Override
     public List<EndedEpoch> listEndedEpochs() {
         return epochMonitor.listEndedEpochs();
     }

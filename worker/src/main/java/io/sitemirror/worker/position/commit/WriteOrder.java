@@ -1,6 +1,6 @@
 package io.sitemirror.worker.position.commit;
 
-import io.sitemirror.worker.position.model.TranslationState;
+import io.sitemirror.worker.position.core.TranslationState;
 import io.sitemirror.worker.position.session.ShardPosition;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -4,7 +4,6 @@ import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.offsetsync.LocalPosition;
 import io.sitemirror.worker.position.core.Position.Flag;
 import io.sitemirror.worker.position.core.Position.State;
-import io.sitemirror.worker.position.model.VersionVector;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

@@ -1,7 +1,6 @@
 package io.sitemirror.worker.position.core;
 
 import io.sitemirror.worker.position.core.Position.Flag;
-import io.sitemirror.worker.position.model.VersionVector;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;

@@ -3,7 +3,6 @@ package io.sitemirror.worker.position.core;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.position.core.Position.Flag;
 import io.sitemirror.worker.position.core.Position.State;
-import io.sitemirror.worker.position.model.VersionVector;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;

@@ -1,6 +1,5 @@
 package io.sitemirror.worker.position.core;
 
-import io.sitemirror.worker.position.model.VersionVector;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;

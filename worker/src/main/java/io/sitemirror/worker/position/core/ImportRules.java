@@ -2,7 +2,6 @@ package io.sitemirror.worker.position.core;
 
 import io.sitemirror.worker.position.core.Position.Flag;
 import io.sitemirror.worker.position.core.Position.State;
-import io.sitemirror.worker.position.model.VersionVector;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package io.sitemirror.worker.position.core;
 
-import io.sitemirror.worker.position.model.TranslationState;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -98,10 +98,6 @@ final class PositionTable {
         return rowCount;
     }
 
-    int getSlotCount() {
-        return slotCount;
-    }
-
     boolean hasRow(int index) {
         return index < indexLimit && references[locateReference(index, PARTITION)] != null;
     }

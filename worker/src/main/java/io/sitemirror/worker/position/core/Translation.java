@@ -3,7 +3,6 @@ package io.sitemirror.worker.position.core;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.offsetsync.LocalPosition;
 import io.sitemirror.worker.position.core.Position.Flag;
-import io.sitemirror.worker.position.model.TranslationState;
 import org.jspecify.annotations.Nullable;
 
 /**

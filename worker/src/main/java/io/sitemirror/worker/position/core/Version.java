@@ -1,6 +1,5 @@
 package io.sitemirror.worker.position.core;
 
-import io.sitemirror.worker.position.model.VersionVector;
 import java.util.Collection;
 import java.util.List;
 import java.util.TreeSet;

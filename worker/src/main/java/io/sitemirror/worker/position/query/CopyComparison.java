@@ -1,6 +1,6 @@
 package io.sitemirror.worker.position.query;
 
-import io.sitemirror.worker.position.model.TranslationState;
+import io.sitemirror.worker.position.core.TranslationState;
 import io.sitemirror.worker.proto.GroupSummary;
 import io.sitemirror.worker.proto.GroupSummary.CopyEnd;
 import java.util.List;

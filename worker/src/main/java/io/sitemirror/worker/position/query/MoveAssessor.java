@@ -1,6 +1,6 @@
 package io.sitemirror.worker.position.query;
 
-import io.sitemirror.worker.position.model.TranslationState;
+import io.sitemirror.worker.position.core.TranslationState;
 import io.sitemirror.worker.position.query.FailoverReport.State;
 import io.sitemirror.worker.position.query.Verdict.Cause;
 import io.sitemirror.worker.proto.GroupSummary;

@@ -1,6 +1,6 @@
 package io.sitemirror.worker.position.query;
 
-import io.sitemirror.worker.position.model.TranslationState;
+import io.sitemirror.worker.position.core.TranslationState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -5,7 +5,7 @@ import io.sitemirror.worker.link.Requests;
 import io.sitemirror.worker.link.Service;
 import io.sitemirror.worker.link.SiteStatusRequest;
 import io.sitemirror.worker.link.Transport;
-import io.sitemirror.worker.position.model.TranslationState;
+import io.sitemirror.worker.position.core.TranslationState;
 import io.sitemirror.worker.position.wire.MessageCompression;
 import io.sitemirror.worker.proto.PositionsRequest;
 import io.sitemirror.worker.proto.PositionsResponse;

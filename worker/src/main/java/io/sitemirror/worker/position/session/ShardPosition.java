@@ -1,7 +1,7 @@
 package io.sitemirror.worker.position.session;
 
 import io.sitemirror.client.OriginPosition;
-import io.sitemirror.worker.position.model.TranslationState;
+import io.sitemirror.worker.position.core.TranslationState;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 

@@ -4,7 +4,6 @@ import io.sitemirror.worker.kafka.fetch.LogChunk;
 import io.sitemirror.worker.kafka.fetch.LogCursor;
 import io.sitemirror.worker.kafka.fetch.LogListener;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
-import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.kafka.fetch.ProducerState;
 import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.runtime.PartitionFaultException;
@@ -114,18 +113,6 @@ public final class ShardSession {
     public void findOffsetsEpochEnd(int leaderEpoch, Consumer<LogPosition> onResult) {
         startLookup(
                 callback -> context.logs().findEpochEnd(shard.getOffsetsPartition(), leaderEpoch, callback, this::fail),
-                onResult);
-    }
-
-    public void findOffsetsHighWatermark(Consumer<Long> onResult) {
-        startLookup(
-                callback -> context.logs()
-                        .listOffset(
-                                shard.getOffsetsPartition(),
-                                LogReader.LATEST_TIMESTAMP,
-                                IsolationLevel.READ_UNCOMMITTED,
-                                callback,
-                                this::fail),
                 onResult);
     }
 

@@ -5,7 +5,7 @@ import io.sitemirror.worker.position.core.Checkpoint;
 import io.sitemirror.worker.position.core.FastPath;
 import io.sitemirror.worker.position.core.GroupEvent;
 import io.sitemirror.worker.position.core.GroupListener;
-import io.sitemirror.worker.position.model.TranslationState;
+import io.sitemirror.worker.position.core.TranslationState;
 import io.sitemirror.worker.position.wire.CheckpointDecoder;
 import io.sitemirror.worker.position.wire.WireCheckpoint;
 import io.sitemirror.worker.proto.ReplicatedGroup;

@@ -2,8 +2,6 @@ package io.sitemirror.worker.position.shell;
 
 import io.sitemirror.worker.position.core.GroupEvent;
 import io.sitemirror.worker.position.core.Seed;
-import io.sitemirror.worker.position.engine.ShardEngine;
-import io.sitemirror.worker.position.state.MirrorScope;
 import io.sitemirror.worker.proto.GroupCommand;
 import java.util.ArrayList;
 import java.util.List;

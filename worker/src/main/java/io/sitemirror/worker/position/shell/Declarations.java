@@ -2,7 +2,6 @@ package io.sitemirror.worker.position.shell;
 
 import io.sitemirror.worker.config.GroupSubscription;
 import io.sitemirror.worker.position.query.GroupMatcher;
-import io.sitemirror.worker.position.state.MirrorScope;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -3,7 +3,7 @@ package io.sitemirror.worker.position.shell;
 import io.sitemirror.worker.position.core.GroupFacts;
 import io.sitemirror.worker.position.core.GroupFacts.Trait;
 import io.sitemirror.worker.position.core.LocalFacts;
-import io.sitemirror.worker.position.model.VersionVector;
+import io.sitemirror.worker.position.core.VersionVector;
 import io.sitemirror.worker.position.store.StateFormat;
 import io.sitemirror.worker.proto.ReplicatedGroup;
 import io.sitemirror.worker.proto.StoredGroup;

@@ -7,8 +7,6 @@ import io.sitemirror.worker.position.core.Group;
 import io.sitemirror.worker.position.core.GroupEvent;
 import io.sitemirror.worker.position.core.OffsetPlanner;
 import io.sitemirror.worker.position.core.Position;
-import io.sitemirror.worker.position.engine.ShardEngine;
-import io.sitemirror.worker.position.state.MirrorScope;
 import io.sitemirror.worker.proto.PositionsRequest;
 import io.sitemirror.worker.proto.PositionsResponse;
 import java.time.Duration;

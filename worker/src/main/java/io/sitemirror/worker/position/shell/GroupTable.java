@@ -7,9 +7,6 @@ import io.sitemirror.worker.position.core.GroupListener;
 import io.sitemirror.worker.position.core.GroupMachine;
 import io.sitemirror.worker.position.core.GroupSettings;
 import io.sitemirror.worker.position.shell.TrackedQueue.Purpose;
-import io.sitemirror.worker.position.state.ClampedAdvances;
-import io.sitemirror.worker.position.state.KnownTopics;
-import io.sitemirror.worker.position.state.MirrorScope;
 import io.sitemirror.worker.runtime.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -48,7 +45,7 @@ final class GroupTable implements GroupListener {
     /** The groups with a change that must be stored at once. */
     final Set<TrackedGroup> groupsAwaitingStore = new LinkedHashSet<>();
 
-    final ClampedAdvances<TrackedPosition> clampedAdvances;
+    final ClampedAdvances clampedAdvances;
     final KnownTopics knownTopics;
     final Scheduler clock;
 
@@ -68,7 +65,7 @@ final class GroupTable implements GroupListener {
         this.clock = clock;
         this.waiters = waiters;
         this.onRemoved = onRemoved;
-        clampedAdvances = new ClampedAdvances<>(positionsToPlan::addAll, clock);
+        clampedAdvances = new ClampedAdvances(positionsToPlan::addAll, clock);
         knownTopics = new KnownTopics(this::getScope, clock::getCurrentTimeMillis);
     }
 

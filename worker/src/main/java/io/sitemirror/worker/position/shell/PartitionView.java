@@ -12,7 +12,6 @@ import io.sitemirror.worker.offsetsync.OriginGap;
 import io.sitemirror.worker.position.core.LogView;
 import io.sitemirror.worker.position.core.Progress;
 import io.sitemirror.worker.position.core.TopicView;
-import io.sitemirror.worker.position.state.MirrorScope;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;

@@ -7,7 +7,7 @@ import io.sitemirror.worker.position.core.Position;
 import io.sitemirror.worker.position.core.Selection;
 import io.sitemirror.worker.position.core.Translation;
 import io.sitemirror.worker.position.core.Version;
-import io.sitemirror.worker.position.model.TranslationState;
+import io.sitemirror.worker.position.core.TranslationState;
 import io.sitemirror.worker.status.ProblemRegistry;
 import io.sitemirror.worker.status.Readiness;
 import java.util.HashMap;

@@ -6,7 +6,6 @@ import io.sitemirror.worker.position.core.GroupFacts;
 import io.sitemirror.worker.position.core.PendingCommit;
 import io.sitemirror.worker.position.core.Position;
 import io.sitemirror.worker.position.ingest.OffsetsListener;
-import io.sitemirror.worker.position.state.MirrorScope;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;

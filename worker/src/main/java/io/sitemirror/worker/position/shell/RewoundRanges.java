@@ -4,7 +4,7 @@ import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.position.core.Checkpoint;
 import io.sitemirror.worker.position.core.Position;
 import io.sitemirror.worker.position.core.Translation;
-import io.sitemirror.worker.position.model.VersionVector;
+import io.sitemirror.worker.position.core.VersionVector;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;

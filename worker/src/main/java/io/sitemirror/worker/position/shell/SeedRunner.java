@@ -8,7 +8,6 @@ import io.sitemirror.worker.position.core.GroupEvent;
 import io.sitemirror.worker.position.core.Seed;
 import io.sitemirror.worker.position.core.SeedSelector;
 import io.sitemirror.worker.position.core.TopicView;
-import io.sitemirror.worker.position.state.MirrorScope;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;

@@ -1,7 +1,5 @@
 package io.sitemirror.worker.position.shell;
 
-import io.sitemirror.worker.position.engine.ShardEngine;
-import io.sitemirror.worker.position.state.MirrorScope;
 import io.sitemirror.worker.runtime.Scheduler;
 import java.util.Map;
 import java.util.Objects;

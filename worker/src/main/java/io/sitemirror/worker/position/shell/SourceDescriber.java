@@ -6,7 +6,6 @@ import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.position.core.Checkpoint;
 import io.sitemirror.worker.position.core.LocalFacts;
 import io.sitemirror.worker.position.shell.GroupReading.Row;
-import io.sitemirror.worker.position.state.MirrorScope;
 import io.sitemirror.worker.proto.GroupSummary;
 import java.util.Collections;
 import java.util.HashMap;

@@ -6,8 +6,6 @@ import io.sitemirror.worker.position.core.OffsetPlanner;
 import io.sitemirror.worker.position.core.Position;
 import io.sitemirror.worker.position.core.StartPlanner;
 import io.sitemirror.worker.position.core.Translation;
-import io.sitemirror.worker.position.engine.ShardEngine;
-import io.sitemirror.worker.position.state.MirrorScope;
 import io.sitemirror.worker.proto.GatewayAnswer;
 import io.sitemirror.worker.proto.GroupStart;
 import io.sitemirror.worker.proto.GroupStartQuery;

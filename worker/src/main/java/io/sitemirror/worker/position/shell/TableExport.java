@@ -15,7 +15,6 @@ import io.sitemirror.worker.position.exchange.ExportTarget;
 import io.sitemirror.worker.position.exchange.ShardExport;
 import io.sitemirror.worker.position.session.ShardPosition;
 import io.sitemirror.worker.position.shell.VersionEntry.LegacyDetails;
-import io.sitemirror.worker.position.state.MirrorScope;
 import io.sitemirror.worker.position.wire.CheckpointEncoder;
 import io.sitemirror.worker.position.wire.WireCheckpoint;
 import java.util.HashSet;

@@ -5,7 +5,7 @@ import io.sitemirror.worker.position.core.FastPath;
 import io.sitemirror.worker.position.core.GroupListener;
 import io.sitemirror.worker.position.core.PipelineHistory;
 import io.sitemirror.worker.position.core.Position;
-import io.sitemirror.worker.position.model.TranslationState;
+import io.sitemirror.worker.position.core.TranslationState;
 import io.sitemirror.worker.position.session.ShardPosition;
 import java.util.List;
 import org.apache.kafka.common.TopicPartition;

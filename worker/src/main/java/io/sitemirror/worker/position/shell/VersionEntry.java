@@ -7,7 +7,7 @@ import io.sitemirror.worker.position.core.Checkpoint;
 import io.sitemirror.worker.position.core.Lineage;
 import io.sitemirror.worker.position.core.Progress;
 import io.sitemirror.worker.position.core.Version;
-import io.sitemirror.worker.position.model.VersionVector;
+import io.sitemirror.worker.position.core.VersionVector;
 import io.sitemirror.worker.position.wire.WireVersion;
 import io.sitemirror.worker.proto.CheckpointGeneration;
 import io.sitemirror.worker.proto.StoredPositionBlock;

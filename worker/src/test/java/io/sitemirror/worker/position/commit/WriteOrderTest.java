@@ -3,7 +3,7 @@ package io.sitemirror.worker.position.commit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginPosition;
-import io.sitemirror.worker.position.model.TranslationState;
+import io.sitemirror.worker.position.core.TranslationState;
 import io.sitemirror.worker.position.session.ShardPosition;
 import java.util.List;
 import org.apache.kafka.common.TopicPartition;

@@ -2,7 +2,6 @@ package io.sitemirror.worker.position.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sitemirror.worker.position.model.TranslationState;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.position.core.Position.Flag;
 import io.sitemirror.worker.position.core.Position.State;
-import io.sitemirror.worker.position.model.VersionVector;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;

@@ -8,13 +8,11 @@ import io.sitemirror.worker.position.core.Checkpoint;
 import io.sitemirror.worker.position.core.Lineage;
 import io.sitemirror.worker.position.core.Progress;
 import io.sitemirror.worker.position.core.Version;
-import io.sitemirror.worker.position.engine.ShardEngine;
 import io.sitemirror.worker.position.exchange.ImportProgress;
 import io.sitemirror.worker.position.ingest.OffsetsListener.LoggedCommit;
 import io.sitemirror.worker.position.session.ShardContext;
 import io.sitemirror.worker.position.session.ShardId;
 import io.sitemirror.worker.position.session.ShardSession;
-import io.sitemirror.worker.position.state.MirrorScope;
 import io.sitemirror.worker.position.store.ClampedStore;
 import io.sitemirror.worker.position.wire.CheckpointDecoder;
 import io.sitemirror.worker.position.wire.WireCheckpoint;
@@ -33,9 +31,9 @@ import org.jspecify.annotations.Nullable;
 public final class DetachedShard {
     private static final String GROUP = "billing";
 
-    public final MachineEngine engine;
+    public final ShardEngine engine;
 
-    private final MachineEngine.Factory factory = new MachineEngine.Factory();
+    private final ShardEngine.Factory factory = new ShardEngine.Factory();
     private final Scheduler clock;
     private final ShardSession session;
 
@@ -48,7 +46,7 @@ public final class DetachedShard {
         ImportProgress progress = new ImportProgress();
         progress.setReceived(
                 scope.configuredSites().stream().collect(Collectors.toMap(site -> site, site -> clock.getNanoTime())));
-        engine = (MachineEngine)
+        engine = 
                 factory.createEngine(new ShardEngine.Context(session, null, progress, clock.getNanoTime()), scope);
     }
 

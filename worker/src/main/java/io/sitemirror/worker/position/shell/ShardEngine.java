@@ -1,5 +1,16 @@
 package io.sitemirror.worker.position.shell;
 
+import io.sitemirror.worker.position.commit.OffsetWrite;
+import io.sitemirror.worker.position.exchange.ExchangeShard;
+import io.sitemirror.worker.position.exchange.ExchangeState;
+import io.sitemirror.worker.position.exchange.ImportProgress;
+import io.sitemirror.worker.position.ingest.ShardReader;
+import io.sitemirror.worker.position.session.ShardSession;
+import io.sitemirror.worker.position.store.StoredState;
+import io.sitemirror.worker.proto.PositionsRequest;
+import io.sitemirror.worker.topic.TopicCatalog;
+import java.util.Objects;
+import java.util.function.Predicate;
 import io.sitemirror.worker.kafka.group.GroupWriter.KeyValue;
 import io.sitemirror.worker.kafka.group.Subscription;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
@@ -7,15 +18,13 @@ import io.sitemirror.worker.position.commit.WritePlanner;
 import io.sitemirror.worker.position.core.GroupEvent;
 import io.sitemirror.worker.position.core.OffsetPlanner;
 import io.sitemirror.worker.position.core.Position;
-import io.sitemirror.worker.position.engine.ShardEngine;
 import io.sitemirror.worker.position.exchange.ExportBatcher;
 import io.sitemirror.worker.position.exchange.ExportTarget;
 import io.sitemirror.worker.position.exchange.ShardExport;
 import io.sitemirror.worker.position.ingest.OffsetsListener;
-import io.sitemirror.worker.position.model.TranslationState;
+import io.sitemirror.worker.position.core.TranslationState;
 import io.sitemirror.worker.position.session.ShardContext;
 import io.sitemirror.worker.position.session.ShardPosition;
-import io.sitemirror.worker.position.state.MirrorScope;
 import io.sitemirror.worker.position.store.ClampedStore;
 import io.sitemirror.worker.position.wire.CheckpointDecoder;
 import io.sitemirror.worker.position.wire.WireVersion;
@@ -38,8 +47,11 @@ import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
-/** Runs one {@link GroupMachine} per group of a shard. */
-public final class MachineEngine implements ShardEngine {
+/**
+ * The groups of one position shard and all decisions about them. The shard does the I/O: it reads the log into
+ * the engine, stores its state, exchanges its checkpoints and commits the offsets that it plans.
+ */
+public final class ShardEngine implements ShardReader.Target, StoredState, ExchangeState {
     /** Kafka's default for every group protocol. */
     private static final int DEFAULT_SESSION_TIMEOUT_MS = 45_000;
 
@@ -47,24 +59,43 @@ public final class MachineEngine implements ShardEngine {
     private static final long MEMBER_REMOVAL_MARGIN_MS = 15_000;
 
     /** Creates the engines of one worker. */
-    public static final class Factory implements ShardEngine.Factory {
+    public static final class Factory {
         private final LookupWaiters waiters = new LookupWaiters();
 
-        @Override
         public ShardEngine createEngine(Context context, MirrorScope scope) {
-            return new MachineEngine(context, scope, waiters);
+            return new ShardEngine(context, scope, waiters);
         }
 
-        @Override
         public WireVersion decodeVersion(CheckpointGeneration message) {
             return VersionEntry.fromProto(message);
         }
 
-        @Override
+        /** Queues the positions of all engines that got a pending or clamped result for {@code partition}. */
         public void resumePositions(TopicPartition partition) {
             waiters.resumePositions(partition);
         }
     }
+
+    /**
+     * What an engine reads of its shard.
+     *
+     * @param startNanos when the shard began to load
+     */
+    public record Context(ShardSession session, ExchangeShard shard, ImportProgress importProgress, long startNanos) {
+        /** Returns the time before which the commits of {@code source} are translated or found pending. */
+        public long getImportedNanos(String source) {
+            return Objects.requireNonNullElse(importProgress.getTranslatedNanos(source), startNanos);
+        }
+    }
+
+    /** The planned {@code writes}, how many positions have ever left the queue, and how many remain in it. */
+    public record PlannedWrites(List<? extends OffsetWrite> writes, long evaluationCount, int queuedCount) {}
+
+    /** The status figures of the positions whose source is one site. */
+    public record SourceFigures(int groupCount, int conflictGroupCount, long clampedCount, long oldestUnvalidatedNanos) {}
+
+    /** A request of a command at {@code peerSite} for the groups that {@code selector} accepts. */
+    public record GroupQuery(String peerSite, PositionsRequest request, Predicate<String> selector, TopicCatalog catalog) {}
 
     private final ExportBatcher<TrackedPosition> exportBatcher =
             new ExportBatcher<>(position -> position.group.convertingCount > 0);
@@ -88,7 +119,7 @@ public final class MachineEngine implements ShardEngine {
     /** The time of the site's restart after which the groups' members were last marked as unconfirmed. */
     private long restartTimeMs;
 
-    private MachineEngine(Context context, MirrorScope scope, LookupWaiters waiters) {
+    private ShardEngine(Context context, MirrorScope scope, LookupWaiters waiters) {
         this.context = context;
         ShardContext io = context.session().getContext();
         offsets = io.offsets();
@@ -206,22 +237,21 @@ public final class MachineEngine implements ShardEngine {
         return table.getPositionCount();
     }
 
-    @Override
     public MirrorScope getScope() {
         return table.getScope();
     }
 
-    @Override
+    /** Applies {@code scope}, and evaluates the positions that it can affect. */
     public void changeScope(MirrorScope scope) {
         table.changeScope(scope);
     }
 
-    @Override
+    /** Sets the local brokers' {@code offsets.retention.minutes}, and how often translations are committed again. */
     public void setOffsetRetention(Duration retention, Duration refreshInterval) {
         table.setOffsetRetentionMs(retention.toMillis());
     }
 
-    @Override
+    /** Ends the replay of a takeover, and evaluates every position. */
     public void finishReplay() {
         replaying = false;
         for (TrackedGroup group : table.groups.values()) {
@@ -238,18 +268,18 @@ public final class MachineEngine implements ShardEngine {
         converter.addPartitions(table.getPartitions());
     }
 
-    @Override
+    /** Evaluates all positions in {@code partitions}, for which any earlier lookup result may be wrong. */
     public void invalidatePartitions(Set<TopicPartition> partitions) {
         converter.addPartitions(partitions);
         partitions.forEach(partition -> table.getPositions(partition).forEach(table::invalidatePosition));
     }
 
-    @Override
+    /** Updates this site's checkpoints after events other than commits. */
     public void updateCheckpoints() {
         converter.correctCheckpoints();
     }
 
-    @Override
+    /** Converts the commits that were read after {@code sinceNanos} and those that have waited, and makes the seeds. */
     public void convertCommits(long sinceNanos) {
         boolean importExpected = reachability.isFirstImportExpected();
         boolean outageChanged = reachability.updateSites(getScope());
@@ -268,45 +298,48 @@ public final class MachineEngine implements ShardEngine {
         seeder.seedGroups(outageChanged, summary::checkGroup);
     }
 
-    @Override
+    /** Returns a time before the oldest commit that cannot be exported yet, or the maximum if there is none. */
     public long getOldestUnconvertedNanos() {
         return converter.getOldestUnexportedNanos();
     }
 
-    @Override
+    /** Removes and returns the positions whose changes are due for export. */
     public List<? extends ShardPosition> takePositionsToExport() {
         importer.publishChanges();
         return exportBatcher.takeDuePositions(table.positionsToExport.drain(), table.clock.getNanoTime());
     }
 
-    @Override
+    /** Returns whether a translation has begun to wait for a lookup since the last call. */
     public boolean takeLookupStarted() {
         return importer.takeLookupStarted();
     }
 
-    @Override
+    /** Starts the lookups of up to {@code maxPositionCount} queued translations. */
     public void prefetchTranslations(int maxPositionCount) {
         table.positionsToPlan.stream().limit(maxPositionCount).toList().forEach(planner::prefetchTranslation);
     }
 
-    @Override
+    /**
+     * Evaluates queued positions until the queue is empty or one transaction is full.
+     *
+     * @param refreshInterval how often translations are committed again
+     * @param progress has the site's last restart
+     */
     public PlannedWrites planWrites(Duration refreshInterval, StoredShardProgress progress, ClampedStore clampedStore) {
         markUnconfirmedMembers(progress);
         timer.runStep(refreshInterval, reachability.hasOutage());
         return planner.planWrites(clampedStore);
     }
 
-    @Override
     public WritePlanner getPlanner() {
         return planner;
     }
 
-    @Override
+    /** Returns since when the oldest position of {@code source} lacks its translation, or the maximum. */
     public long getOldestPendingNanos(String source) {
         return summary.getFigures(source).getOldestPendingNanos();
     }
 
-    @Override
     public SourceFigures getFigures(String source) {
         PositionSummary.Figures figures = summary.getFigures(source);
         return new SourceFigures(
@@ -316,7 +349,11 @@ public final class MachineEngine implements ShardEngine {
                 figures.getOldestUnvalidatedNanos());
     }
 
-    @Override
+    /**
+     * Returns whether a local commit made before {@code timeMs} is still to be replaced by a translation.
+     *
+     * @param writtenPositions the positions of the running transaction
+     */
     public boolean isImportDeferred(long timeMs, Stream<ShardPosition> writtenPositions) {
         long nowMs = table.clock.getCurrentTimeMillis();
         return Stream.of(
@@ -330,22 +367,25 @@ public final class MachineEngine implements ShardEngine {
                         && position.readPosition().lastCommitTimeMs < timeMs);
     }
 
-    @Override
     public Set<String> getGroupNames() {
         return table.groups.keySet();
     }
 
-    @Override
     public long countMirroredGroups() {
         return table.groups.values().stream().filter(TrackedGroup::isIncluded).count();
     }
 
-    @Override
+    /**
+     * Applies {@code commands}, whose groups belong to this shard. The result is complete once their effects are stored. It
+     * is empty, or says why a command was refused.
+     *
+     * @param topicPattern see {@link PositionsRequest#getTopicPattern}
+     */
     public CompletableFuture<String> applyCommands(List<GroupCommand> groupCommands, String topicPattern) {
         return commands.applyCommands(groupCommands, topicPattern);
     }
 
-    @Override
+    /** Adds the selected groups to {@code response}, after it has resolved the conflicts that the request names. */
     public void describeGroups(GroupQuery query, PositionsResponse.Builder response) {
         query.request().getResolveGroupsList().stream()
                 .filter(query.selector())
@@ -353,17 +393,16 @@ public final class MachineEngine implements ShardEngine {
         new GroupQueries(table, summary, view, context).describeGroups(query, response);
     }
 
-    @Override
+    /** Adds the groups for which a refilled copy must wait, and the shard unless it lacks one of {@code copies}. */
     public void describeRefills(Map<String, String> copies, PositionsResponse.Builder response) {
         new GroupQueries(table, summary, view, context).describeRefills(copies, response);
     }
 
-    @Override
+    /** Returns where the consumers of a group of this shard must start, or why that is not known yet. */
     public GatewayAnswer.Builder describeStart(GroupStartQuery query) {
         return new StartDescriber(table, view, reachability, context).describeStart(query);
     }
 
-    @Override
     public void close() {
         table.close();
         summary.clearProblems();

@@ -1,4 +1,4 @@
-package io.sitemirror.worker.position.state;
+package io.sitemirror.worker.position.shell;
 
 import io.sitemirror.worker.proto.StoredTopics;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Detects the topics and partitions that are new to a shard. Their list is stored, so that a successor also detects
  * those that appeared while the shard had no owner.
  */
-public final class KnownTopics {
+final class KnownTopics {
     /** Keeps the record below the message limit. With more topics, a successor detects no new ones. */
     private static final int MAX_STORED_TOPIC_COUNT = 50_000;
 
@@ -33,25 +33,25 @@ public final class KnownTopics {
     private final LongSupplier clock;
     private boolean storeDue = true;
 
-    public KnownTopics(Supplier<MirrorScope> currentScope, LongSupplier clock) {
+    KnownTopics(Supplier<MirrorScope> currentScope, LongSupplier clock) {
         this.currentScope = currentScope;
         this.clock = clock;
     }
 
     /** Returns the former partition count of each topic that has appeared or grown since the last call. */
-    public Map<String, Integer> takePreviousPartitionCounts() {
+    Map<String, Integer> takePreviousPartitionCounts() {
         Map<String, Integer> counts = Map.copyOf(previousPartitionCounts);
         previousPartitionCounts.clear();
         return counts;
     }
 
     /** Returns whether the list has changed, and the seeds that the change causes have been made. */
-    public boolean isStoreDue() {
+    boolean isStoreDue() {
         return storeDue && !hasNewPartitions();
     }
 
     /** Returns the record to store, or null if there are too many topics. */
-    public @Nullable StoredTopics takeRecord() {
+    @Nullable StoredTopics takeRecord() {
         storeDue = false;
         MirrorScope scope = currentScope.get();
         if (scope.topics().size() + scope.excludedTopics().size() > MAX_STORED_TOPIC_COUNT) {
@@ -70,7 +70,7 @@ public final class KnownTopics {
     }
 
     /** Compares the scope with the list of the former owner. */
-    public void restoreRecord(StoredTopics stored) {
+    void restoreRecord(StoredTopics stored) {
         Long2IntMap counts = new Long2IntOpenHashMap();
         for (int index = 0; index < stored.getHashesCount(); index++) {
             counts.put(stored.getHashes(index), stored.getPartitionCounts(index));
@@ -101,7 +101,7 @@ public final class KnownTopics {
     }
 
     /** Records that {@code newScope}, which differs in {@code changedTopics}, is about to replace the shard's scope. */
-    public void recordChange(MirrorScope newScope, Set<String> changedTopics) {
+    void recordChange(MirrorScope newScope, Set<String> changedTopics) {
         MirrorScope scope = currentScope.get();
         storeDue |= !changedTopics.isEmpty() || !newScope.excludedTopics().equals(scope.excludedTopics());
         for (String name : changedTopics) {
@@ -118,23 +118,23 @@ public final class KnownTopics {
     }
 
     /** Returns when this owner saw {@code topic} appear, or -1 if it is older than that. */
-    public long getObservedCreationTimeMs(String topic) {
+    long getObservedCreationTimeMs(String topic) {
         Creation creation = creations.get(topic);
         return creation != null && creation.observed() ? creation.timeMs() : -1;
     }
 
     /** Returns when the shard learned of {@code topic}, or -1 if it was never new. */
-    public long getCreationTimeMs(String topic) {
+    long getCreationTimeMs(String topic) {
         Creation creation = creations.get(topic);
         return creation == null ? -1 : creation.timeMs();
     }
 
-    public boolean hasNewPartitions() {
+    boolean hasNewPartitions() {
         return !previousPartitionCounts.isEmpty();
     }
 
     /** Returns the topics that appeared from {@code startMs} until before {@code endMs}. */
-    public List<String> findTopicsCreatedBetween(long startMs, long endMs) {
+    List<String> findTopicsCreatedBetween(long startMs, long endMs) {
         return creations.entrySet().stream()
                 .filter(entry ->
                         entry.getValue().timeMs() >= startMs && entry.getValue().timeMs() < endMs)

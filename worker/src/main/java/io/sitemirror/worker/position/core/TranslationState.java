@@ -1,4 +1,4 @@
-package io.sitemirror.worker.position.model;
+package io.sitemirror.worker.position.core;
 
 /** How a group's committed offset at a site relates to its current checkpoint. */
 public enum TranslationState {

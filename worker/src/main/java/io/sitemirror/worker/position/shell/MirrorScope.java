@@ -1,4 +1,4 @@
-package io.sitemirror.worker.position.state;
+package io.sitemirror.worker.position.shell;
 
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.worker.config.GroupOwner;

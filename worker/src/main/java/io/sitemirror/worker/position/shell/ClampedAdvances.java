@@ -1,6 +1,5 @@
-package io.sitemirror.worker.position.state;
+package io.sitemirror.worker.position.shell;
 
-import io.sitemirror.worker.position.session.ShardPosition;
 import io.sitemirror.worker.runtime.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -14,7 +13,7 @@ import java.util.function.Consumer;
  * together, and join any translation of the group that is planned in the meantime. Each transaction takes the
  * groups that have waited for {@link #MAX_WAIT_NANOS}, or all if they are few.
  */
-public final class ClampedAdvances<P extends ShardPosition> {
+final class ClampedAdvances {
     /** So few groups cost little, and need not wait. */
     private static final int MAX_IMMEDIATE_GROUP_COUNT = 32;
 
@@ -24,38 +23,38 @@ public final class ClampedAdvances<P extends ShardPosition> {
      */
     private static final long MAX_WAIT_NANOS = Duration.ofMillis(2_500).toNanos();
 
-    private record Batch<P>(long startNanos, List<P> positions) {}
+    private record Batch(long startNanos, List<TrackedPosition> positions) {}
 
-    private final Map<String, Batch<P>> batches = new LinkedHashMap<>();
-    private final Consumer<List<P>> onReleased;
+    private final Map<String, Batch> batches = new LinkedHashMap<>();
+    private final Consumer<List<TrackedPosition>> onReleased;
     private final Scheduler clock;
     private boolean skipNextRelease;
 
-    public ClampedAdvances(Consumer<List<P>> onReleased, Scheduler clock) {
+    ClampedAdvances(Consumer<List<TrackedPosition>> onReleased, Scheduler clock) {
         this.onReleased = onReleased;
         this.clock = clock;
     }
 
-    public void addPosition(P position) {
-        batches.computeIfAbsent(position.getGroupName(), unused -> new Batch<>(clock.getNanoTime(), new ArrayList<>()))
+    void addPosition(TrackedPosition position) {
+        batches.computeIfAbsent(position.getGroupName(), unused -> new Batch(clock.getNanoTime(), new ArrayList<>()))
                 .positions()
                 .add(position);
     }
 
-    public void releaseGroup(String group) {
-        Batch<P> batch = batches.remove(group);
+    void releaseGroup(String group) {
+        Batch batch = batches.remove(group);
         if (batch != null) {
             onReleased.accept(batch.positions());
         }
     }
 
     /** Keeps the waiting groups out of the next transaction, because each of them can cause another abort. */
-    public void skipNextRelease() {
+    void skipNextRelease() {
         skipNextRelease = true;
     }
 
     /** Releases the share of the transaction that is being planned. */
-    public void releaseGroups() {
+    void releaseGroups() {
         long nowNanos = clock.getNanoTime();
         long dueCount = batches.values().stream()
                 .takeWhile(batch -> nowNanos - batch.startNanos() >= MAX_WAIT_NANOS)

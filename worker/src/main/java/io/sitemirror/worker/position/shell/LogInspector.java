@@ -1,19 +1,18 @@
-package io.sitemirror.worker.position.engine;
+package io.sitemirror.worker.position.shell;
 
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.offsetsync.ConvertedCommit;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.offsetsync.OriginGap;
-import io.sitemirror.worker.position.state.MirrorScope;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import org.apache.kafka.common.TopicPartition;
 
 /** Describes what follows a position in a local log. An empty result waits for an offset lookup. */
-public record LogInspector(MirrorScope scope, OffsetTranslator offsets) {
+record LogInspector(MirrorScope scope, OffsetTranslator offsets) {
     /** Considers at least the records that an origin had at {@code nanoTime}, or that a copy is known to have. */
-    public Optional<Boolean> hasRecordsFrom(TopicPartition partition, OriginPosition position, long nanoTime) {
+    Optional<Boolean> hasRecordsFrom(TopicPartition partition, OriginPosition position, long nanoTime) {
         if (scope.isOrigin(partition)) {
             long endOffset = offsets.findLogEnd(partition, nanoTime);
             return Optional.ofNullable(offsets.toLocal(partition, position))
@@ -28,7 +27,7 @@ public record LogInspector(MirrorScope scope, OffsetTranslator offsets) {
     }
 
     /** Returns whether a copy lacks origin records after {@code offset}, which another site may hold. */
-    public Optional<Boolean> hasGapAfter(TopicPartition partition, long offset) {
+    Optional<Boolean> hasGapAfter(TopicPartition partition, long offset) {
         if (scope.isOrigin(partition)) {
             return Optional.of(false);
         }
@@ -39,7 +38,7 @@ public record LogInspector(MirrorScope scope, OffsetTranslator offsets) {
     }
 
     /** Returns whether a copy holds records that its origin has lost, from {@code offset} or, if that is -1, {@code position}. */
-    public Optional<Boolean> hasLostTailAfter(TopicPartition partition, long offset, OriginPosition position) {
+    Optional<Boolean> hasLostTailAfter(TopicPartition partition, long offset, OriginPosition position) {
         List<OriginGap> gaps = scope.isOrigin(partition) ? List.of() : offsets.findGaps(partition);
         if (gaps == null) {
             return Optional.empty();
@@ -58,7 +57,7 @@ public record LogInspector(MirrorScope scope, OffsetTranslator offsets) {
     }
 
     /** Returns whether consumers at both offsets receive the same record next. A takeover appends a marker to a copy. */
-    public Optional<Boolean> isSameRecord(TopicPartition partition, long offset, long otherOffset) {
+    Optional<Boolean> isSameRecord(TopicPartition partition, long offset, long otherOffset) {
         if (offset == otherOffset || offset < 0 || scope.isOrigin(partition)) {
             return Optional.of(offset == otherOffset);
         }
@@ -67,7 +66,7 @@ public record LogInspector(MirrorScope scope, OffsetTranslator offsets) {
                 .flatMap(first -> other.map(second -> first.exact() && first.equals(second)));
     }
 
-    public Optional<ConvertedCommit> convertCopyEnd(TopicPartition partition) {
+    Optional<ConvertedCommit> convertCopyEnd(TopicPartition partition) {
         // A position after all epochs is clamped to the known end without a lookup.
         return Optional.ofNullable(scope.topics().get(partition.topic()))
                 .flatMap(topic -> convertPosition(

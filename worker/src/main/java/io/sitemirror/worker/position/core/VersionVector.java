@@ -1,4 +1,4 @@
-package io.sitemirror.worker.position.model;
+package io.sitemirror.worker.position.core;
 
 import java.util.HashMap;
 import java.util.Map;
@@ -30,12 +30,6 @@ public record VersionVector(Map<String, Long> counters) {
         Map<String, Long> joined = new HashMap<>(counters);
         other.counters.forEach((site, counter) -> joined.merge(site, counter, Math::max));
         return of(joined);
-    }
-
-    VersionVector withoutSite(String site) {
-        Map<String, Long> remaining = new HashMap<>(counters);
-        remaining.remove(site);
-        return of(remaining);
     }
 
     public VersionVector raiseCounter(String site, long counter) {
