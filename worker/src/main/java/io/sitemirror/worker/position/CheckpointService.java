@@ -1,5 +1,6 @@
 package io.sitemirror.worker.position;
 
+import io.sitemirror.worker.topic.admin.ShardPlacement;
 import io.sitemirror.client.ClampedPosition;
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.coordination.Membership;
@@ -39,6 +40,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Mirrors the positions of this worker's shards on threads of its own, and serves the position commands. */
 public final class CheckpointService implements AutoCloseable {
+    /** By name, the topics that have one partition per shard. A rewind waits for both. */
+    public static final Map<String, ShardPlacement> PLACEMENTS =
+            Map.of(ShardId.STATE_TOPIC, new ShardPlacement(1), ClampedPosition.TOPIC, new ShardPlacement(2));
+
     private static final Duration FETCH_INTERVAL = Duration.ofMillis(50);
     private static final Duration TOPIC_CHECK_INTERVAL = Duration.ofSeconds(10);
     private static final Duration RETENTION_QUERY_INTERVAL = Duration.ofMinutes(10);
@@ -173,8 +178,8 @@ public final class CheckpointService implements AutoCloseable {
     /** Creates the topics, and again whenever they are deleted. The shards then rebuild their state. */
     private void ensureTopics(PositionMirror startedMirror, int shardCount) {
         FaultHandler.guardStage(CompletableFuture.allOf(
-                        internalTopics.ensureTopic(ShardId.STATE_TOPIC, shardCount, STATE_TOPIC_CONFIGS),
-                        internalTopics.ensureTopic(ClampedPosition.TOPIC, shardCount, CLAMPED_TOPIC_CONFIGS))
+                        internalTopics.ensureTopic(ShardId.STATE_TOPIC, shardCount, STATE_TOPIC_CONFIGS, PLACEMENTS.get(ShardId.STATE_TOPIC)),
+                        internalTopics.ensureTopic(ClampedPosition.TOPIC, shardCount, CLAMPED_TOPIC_CONFIGS, PLACEMENTS.get(ClampedPosition.TOPIC)))
                 .thenRunAsync(
                         () -> {
                             startedMirror.enableShards();

@@ -57,6 +57,7 @@ final class DurabilityCheck {
                         + " hours lets compaction remove tombstones before they are copied",
                 "Raise delete.retention.ms above the longest outage plus its recovery time.");
         checkTransactionLog();
+        PlacementCheck.run(topics.topics(), findings);
     }
 
     /** Under these settings, the failure of one broker loses saved records although the cluster has others. */

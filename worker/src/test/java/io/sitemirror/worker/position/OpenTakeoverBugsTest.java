@@ -33,32 +33,33 @@ class OpenTakeoverBugsTest {
         assertThat(mesh.sites).map(OpenTakeoverBugsTest::fetchIndex).containsOnly(10);
     }
 
+    /** The state partition is on the brokers of the offsets partition, so P5 allows their failover and 2 s. */
     @Test
-    void rewindIsExportedWhileATakeoverWaitsForTheStatePartition() {
+    void rewindIsExportedSoonAfterTheFailoverOfATakeoversStatePartition() {
         north.killWorkers();
         commitIndex(north, GROUP, 5);
         north.coordinator.getLog(ShardId.STATE_TOPIC, GROUP).setHealth(SimulatedLog.Health.LEADERLESS);
         north.restoreWorkers();
         mesh.advanceSeconds(10);
 
-        expectFailure(
-                "rewind-waits-for-state-partition",
-                "but was: 10",
-                () -> assertThat(fetchIndex(east)).isEqualTo(5));
+        north.coordinator.getLog(ShardId.STATE_TOPIC, GROUP).setHealth(SimulatedLog.Health.WRITABLE);
+        mesh.advanceSeconds(2);
+
+        assertThat(fetchIndex(east)).isEqualTo(5);
     }
 
     @Test
-    void commitIsTranslatedWhileATakeoverWaitsForTheStatePartition() {
+    void commitIsTranslatedSoonAfterTheFailoverOfATakeoversStatePartition() {
         east.killWorkers();
         east.coordinator.getLog(ShardId.STATE_TOPIC, GROUP).setHealth(SimulatedLog.Health.LEADERLESS);
         east.restoreWorkers();
         commitIndex(north, GROUP, 20);
         mesh.advanceSeconds(10);
 
-        expectFailure(
-                "rewind-waits-for-state-partition",
-                "but was: 10",
-                () -> assertThat(fetchIndex(east)).isEqualTo(20));
+        east.coordinator.getLog(ShardId.STATE_TOPIC, GROUP).setHealth(SimulatedLog.Health.WRITABLE);
+        mesh.advanceSeconds(2);
+
+        assertThat(fetchIndex(east)).isEqualTo(20);
     }
 
     /** Each group's first commit precedes the deletion by another delay, so that one translation is in flight. */

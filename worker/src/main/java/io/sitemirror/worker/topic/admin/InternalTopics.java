@@ -1,5 +1,10 @@
 package io.sitemirror.worker.topic.admin;
 
+import org.jspecify.annotations.Nullable;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.errors.InvalidReplicaAssignmentException;
+import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.errors.PolicyViolationException;
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.runtime.Backoff;
 import io.sitemirror.worker.runtime.DaemonThreads;
@@ -76,20 +81,31 @@ public final class InternalTopics implements AutoCloseable {
      */
     public CompletableFuture<TopicDescription> ensureTopic(
             String name, int partitionCount, Map<String, String> extraConfigs) {
+        return ensureTopic(name, partitionCount, extraConfigs, null);
+    }
+
+    /** Like the method without {@code placement}, which applies at creation if the cluster accepts it. */
+    public CompletableFuture<TopicDescription> ensureTopic(
+            String name, int partitionCount, Map<String, String> extraConfigs, @Nullable ShardPlacement placement) {
         if (!name.startsWith(TopicNames.INTERNAL_PREFIX)) {
             throw new IllegalArgumentException(
                     "Internal topic name '" + name + "' must start with " + TopicNames.INTERNAL_PREFIX);
         }
-        return ensureUnprefixedTopic(name, partitionCount, extraConfigs);
+        return startCreation(name, partitionCount, extraConfigs, placement);
     }
 
     /** Like {@link #ensureTopic}, for a topic whose name another program defines. */
     public CompletableFuture<TopicDescription> ensureUnprefixedTopic(
             String name, int partitionCount, Map<String, String> extraConfigs) {
+        return startCreation(name, partitionCount, extraConfigs, null);
+    }
+
+    private CompletableFuture<TopicDescription> startCreation(
+            String name, int partitionCount, Map<String, String> extraConfigs, @Nullable ShardPlacement placement) {
         CompletableFuture<TopicDescription> result = new CompletableFuture<>();
         Thread thread = DaemonThreads.createThread("create-" + name, () -> {
             try {
-                describeOrCreate(name, partitionCount, extraConfigs, result);
+                describeOrCreate(name, partitionCount, extraConfigs, placement, result);
             } catch (InterruptedException e) {
                 Thread.currentThread().interrupt();
             }
@@ -108,6 +124,7 @@ public final class InternalTopics implements AutoCloseable {
             String name,
             int partitionCount,
             Map<String, String> extraConfigs,
+            @Nullable ShardPlacement placement,
             CompletableFuture<TopicDescription> result)
             throws InterruptedException {
         boolean missing = false;
@@ -115,7 +132,7 @@ public final class InternalTopics implements AutoCloseable {
         while (!closed) {
             try {
                 if (missing) {
-                    createTopic(name, partitionCount, extraConfigs);
+                    createTopic(name, partitionCount, extraConfigs, placement);
                 }
                 TopicDescription description = TopicAdmin.getResult(TopicAdmin.describeTopic(admin, name));
                 if (!missing && name.startsWith(TopicNames.INTERNAL_PREFIX)) {
@@ -172,14 +189,18 @@ public final class InternalTopics implements AutoCloseable {
                 .all());
     }
 
-    private void createTopic(String name, int partitionCount, Map<String, String> extraConfigs) {
+    private void createTopic(
+ String name, int partitionCount, Map<String, String> extraConfigs, @Nullable ShardPlacement placement) {
         Durability durability =
                 Durability.resolve(admin, config.get().replication().factor());
         Map<String, String> configs = new HashMap<>(DEFAULT_CONFIGS);
         configs.putAll(extraConfigs);
-        Runnable creation = () ->
-                TopicAdmin.getResult(admin.createTopics(List.of(durability.defineTopic(name, partitionCount, configs)))
-                        .all());
+        Runnable creation = () -> {
+            NewTopic topic = durability.defineTopic(name, partitionCount, configs);
+            if (placement == null || !tryCreatePlacedTopic(topic, placement)) {
+                TopicAdmin.getResult(admin.createTopics(List.of(topic)).all());
+            }
+        };
         try {
             creation.run();
         } catch (KafkaException e) {
@@ -195,6 +216,22 @@ public final class InternalTopics implements AutoCloseable {
             }
             configs.keySet().removeAll(rejection.optionalNames());
             creation.run();
+        }
+    }
+
+    /** Returns false if the replicas cannot be chosen, as in some managed clusters. {@code sitemirror check} reports that. */
+    private boolean tryCreatePlacedTopic(NewTopic topic, ShardPlacement placement) {
+        Map<Integer, List<Integer>> replicas = placement.assignReplicas(
+                TopicAdmin.describeOffsetsTopic(admin), topic.numPartitions(), topic.replicationFactor());
+        if (replicas.isEmpty()) {
+            return false;
+        }
+        try {
+            TopicAdmin.getResult(admin.createTopics(List.of(new NewTopic(topic.name(), replicas).configs(topic.configs())))
+                    .all());
+            return true;
+        } catch (InvalidReplicaAssignmentException | InvalidRequestException | PolicyViolationException e) {
+            return false;
         }
     }
 
