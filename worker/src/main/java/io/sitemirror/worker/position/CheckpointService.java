@@ -1,6 +1,5 @@
 package io.sitemirror.worker.position;
 
-import io.sitemirror.worker.topic.admin.ShardPlacement;
 import io.sitemirror.client.ClampedPosition;
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.coordination.Membership;
@@ -24,6 +23,7 @@ import io.sitemirror.worker.status.ProblemRegistry;
 import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
 import io.sitemirror.worker.topic.admin.InternalTopics;
+import io.sitemirror.worker.topic.admin.ShardPlacement;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -108,8 +108,7 @@ public final class CheckpointService implements AutoCloseable {
                     new BrokerGroupWriter(commitLoop),
                     translatorFactory.apply(eventLoop, logs),
                     problems);
-            PositionMirror mirror = new PositionMirror(
-                    site, context, transport, membership, config, catalog);
+            PositionMirror mirror = new PositionMirror(site, context, transport, membership, config, catalog);
             mirror.refillGate.setReleaseListener(onRefillReleased);
             mirror.server.setSourceInspector((target, response, listPositions) -> new ForeignRecordInspector(
                             eventLoop, logs, context.offsets()::findStoredMap, problems, catalog.get(), target)
@@ -178,8 +177,16 @@ public final class CheckpointService implements AutoCloseable {
     /** Creates the topics, and again whenever they are deleted. The shards then rebuild their state. */
     private void ensureTopics(PositionMirror startedMirror, int shardCount) {
         FaultHandler.guardStage(CompletableFuture.allOf(
-                        internalTopics.ensureTopic(ShardId.STATE_TOPIC, shardCount, STATE_TOPIC_CONFIGS, PLACEMENTS.get(ShardId.STATE_TOPIC)),
-                        internalTopics.ensureTopic(ClampedPosition.TOPIC, shardCount, CLAMPED_TOPIC_CONFIGS, PLACEMENTS.get(ClampedPosition.TOPIC)))
+                        internalTopics.ensureTopic(
+                                ShardId.STATE_TOPIC,
+                                shardCount,
+                                STATE_TOPIC_CONFIGS,
+                                PLACEMENTS.get(ShardId.STATE_TOPIC)),
+                        internalTopics.ensureTopic(
+                                ClampedPosition.TOPIC,
+                                shardCount,
+                                CLAMPED_TOPIC_CONFIGS,
+                                PLACEMENTS.get(ClampedPosition.TOPIC)))
                 .thenRunAsync(
                         () -> {
                             startedMirror.enableShards();

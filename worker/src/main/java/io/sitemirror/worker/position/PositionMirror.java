@@ -11,7 +11,6 @@ import io.sitemirror.worker.link.Service;
 import io.sitemirror.worker.link.Transport;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.offsetsync.OriginHistories;
-import io.sitemirror.worker.position.shell.ShardEngine;
 import io.sitemirror.worker.position.exchange.ExportSession;
 import io.sitemirror.worker.position.exchange.ImportDelayMonitor;
 import io.sitemirror.worker.position.exchange.SiteImporter;
@@ -20,6 +19,7 @@ import io.sitemirror.worker.position.gateway.LogDescriber;
 import io.sitemirror.worker.position.session.ShardContext;
 import io.sitemirror.worker.position.session.ShardPosition;
 import io.sitemirror.worker.position.shell.MirrorScope;
+import io.sitemirror.worker.position.shell.ShardEngine;
 import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.runtime.Scheduler;
@@ -84,7 +84,8 @@ final class PositionMirror {
     private final Membership membership;
     private final ObservableValue<MirrorConfig> config;
     private final ObservableValue<TopicCatalog> catalog;
-    private final ShardEngine.Factory engines = new ShardEngine.Factory();
+    private final ShardEngine.Factory engines =
+            new ShardEngine.Factory(Runtime.getRuntime().maxMemory());
     private final ShardSupervisor supervisor;
     final PositionsServer server;
     private final CopyEndClient copyEndClient;

@@ -33,7 +33,8 @@ final class PlacementCheck {
         if (!entries.isEmpty()) {
             findings.addWarning(
                     CHECK,
-                    entries.size() + " partitions of the workers' state have a replica outside the brokers of their partition of "
+                    entries.size()
+                            + " partitions of the workers' state have a replica outside the brokers of their partition of "
                             + GroupRecord.TOPIC
                             + ". That broker's failure delays the first positions, rewinds and takeovers of their groups until its failover.",
                     "Run kafka-reassign-partitions.sh --execute with this file: {\"version\":1,\"partitions\":["

@@ -7,9 +7,9 @@ import io.sitemirror.worker.coordination.WorkerInfo;
 import io.sitemirror.worker.kafka.group.GroupRecord;
 import io.sitemirror.worker.link.Transport;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
-import io.sitemirror.worker.position.shell.ShardEngine;
 import io.sitemirror.worker.position.session.ShardContext;
 import io.sitemirror.worker.position.session.ShardId;
+import io.sitemirror.worker.position.shell.ShardEngine;
 import io.sitemirror.worker.proto.GroupSummary;
 import io.sitemirror.worker.proto.PositionsRequest;
 import io.sitemirror.worker.proto.PositionsResponse;
@@ -58,8 +58,7 @@ abstract class AbstractSite {
                     coordinator.createWriter(process),
                     translator,
                     problems);
-            mirror = new PositionMirror(
-                    name, context, transport, membership, mesh.config, catalog);
+            mirror = new PositionMirror(name, context, transport, membership, mesh.config, catalog);
             mirror.start();
             mirror.enableShards();
         }

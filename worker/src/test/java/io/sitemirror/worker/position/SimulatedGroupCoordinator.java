@@ -33,6 +33,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.CoordinatorNotAvailableException;
 import org.apache.kafka.common.errors.GroupAuthorizationException;
+import org.apache.kafka.common.errors.InvalidGroupIdException;
 import org.apache.kafka.common.errors.OffsetMetadataTooLarge;
 import org.apache.kafka.common.errors.UnknownServerException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
@@ -349,7 +350,9 @@ final class SimulatedGroupCoordinator {
                 .filter(partition -> deletedTopics.contains(partition.topic()) && cluster.getLog(partition) == null)
                 .collect(Collectors.toMap(partition -> partition, partition -> new UnknownTopicOrPartitionException()));
         commits.forEach((partition, commit) -> {
-            if (commit != null && commit.metadata().length() > maxMetadataLength) {
+            if (group.isEmpty()) {
+                rejections.put(partition, new InvalidGroupIdException("The group ID is empty"));
+            } else if (commit != null && commit.metadata().length() > maxMetadataLength) {
                 rejections.put(partition, new OffsetMetadataTooLarge());
             }
         });

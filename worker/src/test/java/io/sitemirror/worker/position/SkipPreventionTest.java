@@ -200,7 +200,7 @@ class SkipPreventionTest extends PositionScenario {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"", " a/b:c\n\0", "请求😀", "polygenelubricants"})
+    @ValueSource(strings = {" a/b:c\n\0", "请求😀", "polygenelubricants"})
     void mirrorsGroupIdsWithAnyCharactersAndHashCode(String group) {
         north.commitPosition(group, ORIGIN, 7);
         mesh.advanceSeconds(2);

@@ -46,7 +46,8 @@ class PlacementCheckTest {
         assertThat(findings.getFindings())
                 .singleElement()
                 .asString()
-                .contains("\"partitions\":[{\"topic\":\"__sitemirror.checkpoints\",\"partition\":1,\"replicas\":[5, 1, 4]}]}");
+                .contains(
+                        "\"partitions\":[{\"topic\":\"__sitemirror.checkpoints\",\"partition\":1,\"replicas\":[5, 1, 4]}]}");
     }
 
     private static TopicDescription describeTopic(String name, List<List<Integer>> brokerIds) {

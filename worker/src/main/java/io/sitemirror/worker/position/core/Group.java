@@ -133,6 +133,15 @@ public class Group {
         return !isSuspended(timeMs) || (offsetCount > 0 && !local.hasRemovals);
     }
 
+    /** Returns whether this site has no offset and no member of the group, and gets none unless the group is used again. */
+    public final boolean isUnused(long timeMs) {
+        return offsetCount == 0
+                && local.memberTopics.isEmpty()
+                && (!settings.included()
+                        || isSuspended(timeMs)
+                        || (facts.activeUntilMs() == 0 && facts.generation() != 0));
+    }
+
     /** Returns whether the group's offsets may have expired or were deleted, so that no site restores or refreshes them. */
     public final boolean isSuspended(long timeMs) {
         return facts.hasPendingDeletion()

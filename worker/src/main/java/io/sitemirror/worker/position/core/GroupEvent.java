@@ -104,6 +104,9 @@ public sealed interface GroupEvent {
     /** {@link GroupSettings#getRefreshIntervalMs} has elapsed. {@code hasOutage} tells whether any two sites are cut off. */
     record TimerExpired(long timeMs, boolean hasOutage) implements GroupEvent {}
 
+    /** Removes a group that {@link Group#isUnused} before its checkpoints' retention has ended. */
+    record Evicted() implements GroupEvent {}
+
     /** The result of {@link SeedSelector#selectSeeds}, without the seeds that exceed a limit. */
     record SeedsSelected(List<Seed> seeds, long timeMs) implements GroupEvent {}
 

@@ -139,6 +139,9 @@ public final class GroupMachine {
             Position position = loaded.position();
             boolean unchecked = !position.hasOffset() || position.pendingCommit != null;
             update.write(position, unchecked ? GroupListener.CHECK_TOPIC : 0, GroupListener.STORE);
+        } else if (event instanceof GroupEvent.Evicted) {
+            group.readPositions().forEach(update::remove);
+            update.addGroupChanges(GroupListener.REMOVED);
         } else if (event instanceof GroupEvent.SettingsChanged changed) {
             // The group has missed the topics that appeared while it was excluded.
             update.local.seeded &= changed.settings().included();

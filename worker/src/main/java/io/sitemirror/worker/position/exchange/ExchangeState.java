@@ -10,7 +10,7 @@ public interface ExchangeState {
     /** Merges a row that a worker of {@code sender} has sent. Its checkpoint can be that of any site. */
     void importRow(String sender, CheckpointDecoder.Row row);
 
-    void importFacts(ReplicatedGroup facts);
+    void importFacts(String sender, ReplicatedGroup facts);
 
     int countPositions();
 }

@@ -170,7 +170,7 @@ public final class SiteImporter {
             for (ReplicatedGroup facts : update.getFactsList()) {
                 ExchangeShard target = findTarget(facts.getGroup());
                 if (target != null) {
-                    target.getState().importFacts(facts);
+                    target.getState().importFacts(sourceSite, facts);
                 }
             }
             for (CheckpointDecoder.Row row : rows) {

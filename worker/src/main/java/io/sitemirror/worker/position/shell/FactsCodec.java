@@ -91,6 +91,7 @@ final class FactsCodec {
                 .setHasRemovals(local.hasRemovals)
                 .setClientLeaderEpoch(group.clientLeaderEpoch)
                 .setRehearsal(group.rehearsal)
+                .addAllUnusedSites(group.unusedSites)
                 .setJoinTimeMs(group.joinTimeMs);
         LocalFacts.OverriddenRewind rewind = local.overriddenRewind;
         if (rewind != null) {

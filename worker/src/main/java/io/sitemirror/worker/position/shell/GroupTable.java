@@ -52,18 +52,28 @@ final class GroupTable implements GroupListener {
     private final Map<TopicPartition, List<TrackedPosition>> positionsByPartition = PartitionMaps.createMap();
     private final Map<GroupSettings, GroupSettings> sharedSettings = new HashMap<>();
     private final LookupWaiters waiters;
+    private final HeapBudget heap;
     private final Consumer<TrackedPosition> onRemoved;
     private MirrorScope scope;
     private long offsetRetentionMs = GroupSettings.DEFAULT_OFFSET_RETENTION_MS;
     private int positionCount;
 
+    /** The last group that was admitted beyond a limit, in order to report it. */
+    private @Nullable TrackedGroup reportedGroup;
+
     /** The changes that the current event has reported for any position. */
     private int reportedChanges;
 
-    GroupTable(MirrorScope scope, Scheduler clock, LookupWaiters waiters, Consumer<TrackedPosition> onRemoved) {
+    GroupTable(
+            MirrorScope scope,
+            Scheduler clock,
+            LookupWaiters waiters,
+            HeapBudget heap,
+            Consumer<TrackedPosition> onRemoved) {
         this.scope = scope;
         this.clock = clock;
         this.waiters = waiters;
+        this.heap = heap;
         this.onRemoved = onRemoved;
         clampedAdvances = new ClampedAdvances(positionsToPlan::addAll, clock);
         knownTopics = new KnownTopics(this::getScope, clock::getCurrentTimeMillis);
@@ -149,21 +159,28 @@ final class GroupTable implements GroupListener {
     }
 
     TrackedGroup getOrCreateGroup(String name) {
-        return groups.computeIfAbsent(name, unused -> new TrackedGroup(this, name, createSettings(name, false), clock));
+        return groups.computeIfAbsent(name, unused -> {
+            heap.addUsage(1, 0);
+            return new TrackedGroup(this, name, createSettings(name, false), clock);
+        });
     }
 
-    /** Returns null for a new group if the shard has too many. */
+    /** Returns null for a new group if the shard or the worker has too many. */
     @Nullable
     TrackedGroup findOrCreateGroup(String name) {
         TrackedGroup group = groups.get(name);
-        if (group != null || groups.size() < MAX_GROUP_COUNT) {
+        if (group != null || (groups.size() < MAX_GROUP_COUNT && !heap.isExhausted())) {
             return group == null ? getOrCreateGroup(name) : group;
         }
-        if (groups.size() == MAX_GROUP_COUNT) {
+        if ((reportedGroup == null || reportedGroup.exceededSizeLimit == null) && scope.includesGroup(name)) {
+            reportedGroup = getOrCreateGroup(name);
             reportSizeLimit(
-                    getOrCreateGroup(name),
-                    "This and further new groups are not mirrored, because one partition of __consumer_offsets is limited to "
-                            + MAX_GROUP_COUNT + " groups.");
+                    reportedGroup,
+                    "This and further new groups are not mirrored, because "
+                            + (heap.isExhausted()
+                                    ? "the worker's groups fill its heap. More workers or a larger heap raise that limit."
+                                    : "one partition of __consumer_offsets is limited to " + MAX_GROUP_COUNT
+                                            + " groups."));
         }
         return null;
     }
@@ -223,6 +240,9 @@ final class GroupTable implements GroupListener {
     }
 
     void close() {
+        heap.addUsage(-groups.size(), -positionCount);
+        groups.clear();
+        positionCount = 0;
         getPartitions().forEach(partition -> waiters.removeWaiters(this, partition));
     }
 
@@ -250,6 +270,7 @@ final class GroupTable implements GroupListener {
             position = new TrackedPosition(group, index, PartitionMaps.internPartition(group.getPartition(index)));
             group.addTracked(position);
             positionCount++;
+            heap.addUsage(0, 1);
             positionsByPartition
                     .computeIfAbsent(position.partition, unused -> new ArrayList<>(1))
                     .add(position);
@@ -264,8 +285,9 @@ final class GroupTable implements GroupListener {
         if ((changes & EXPORT) != 0) {
             positionsToExport.add(group.factsEntry);
         }
-        if ((changes & REMOVED) != 0 && group.subscriptions.isEmpty()) {
-            groups.remove(group.getName());
+        if ((changes & REMOVED) != 0 && group.subscriptions.isEmpty() && groups.remove(group.getName(), group)) {
+            heap.addUsage(-1, 0);
+            group.exceededSizeLimit = null;
             groupsToSeed.remove(group);
             factsToStore.add(group);
         }
@@ -302,6 +324,7 @@ final class GroupTable implements GroupListener {
         position.removed = true;
         position.group.removeTracked(position);
         positionCount--;
+        heap.addUsage(0, -1);
         positionsByPartition.computeIfPresent(position.partition, (partition, positions) -> {
             positions.remove(position);
             return positions.isEmpty() ? null : positions;

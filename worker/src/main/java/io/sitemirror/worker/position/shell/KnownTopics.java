@@ -51,7 +51,8 @@ final class KnownTopics {
     }
 
     /** Returns the record to store, or null if there are too many topics. */
-    @Nullable StoredTopics takeRecord() {
+    @Nullable
+    StoredTopics takeRecord() {
         storeDue = false;
         MirrorScope scope = currentScope.get();
         if (scope.topics().size() + scope.excludedTopics().size() > MAX_STORED_TOPIC_COUNT) {

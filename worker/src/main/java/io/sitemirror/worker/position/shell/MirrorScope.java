@@ -99,8 +99,9 @@ public record MirrorScope(
                 .collect(Collectors.toSet());
     }
 
+    /** Kafka accepts a plain commit with an empty group ID, but no transactional one, so no site could get its offsets. */
     public boolean includesGroup(String group) {
-        return !group.startsWith(TopicNames.INTERNAL_PREFIX) && groups.isIncluded(group);
+        return !group.isEmpty() && !group.startsWith(TopicNames.INTERNAL_PREFIX) && groups.isIncluded(group);
     }
 
     public boolean includesPartition(TopicPartition partition) {

@@ -1,48 +1,48 @@
 package io.sitemirror.worker.position.shell;
 
-import io.sitemirror.worker.position.commit.OffsetWrite;
-import io.sitemirror.worker.position.exchange.ExchangeShard;
-import io.sitemirror.worker.position.exchange.ExchangeState;
-import io.sitemirror.worker.position.exchange.ImportProgress;
-import io.sitemirror.worker.position.ingest.ShardReader;
-import io.sitemirror.worker.position.session.ShardSession;
-import io.sitemirror.worker.position.store.StoredState;
-import io.sitemirror.worker.proto.PositionsRequest;
-import io.sitemirror.worker.topic.TopicCatalog;
-import java.util.Objects;
-import java.util.function.Predicate;
 import io.sitemirror.worker.kafka.group.GroupWriter.KeyValue;
 import io.sitemirror.worker.kafka.group.Subscription;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
+import io.sitemirror.worker.position.commit.OffsetWrite;
 import io.sitemirror.worker.position.commit.WritePlanner;
 import io.sitemirror.worker.position.core.GroupEvent;
 import io.sitemirror.worker.position.core.OffsetPlanner;
 import io.sitemirror.worker.position.core.Position;
+import io.sitemirror.worker.position.core.TranslationState;
+import io.sitemirror.worker.position.exchange.ExchangeShard;
+import io.sitemirror.worker.position.exchange.ExchangeState;
 import io.sitemirror.worker.position.exchange.ExportBatcher;
 import io.sitemirror.worker.position.exchange.ExportTarget;
+import io.sitemirror.worker.position.exchange.ImportProgress;
 import io.sitemirror.worker.position.exchange.ShardExport;
 import io.sitemirror.worker.position.ingest.OffsetsListener;
-import io.sitemirror.worker.position.core.TranslationState;
+import io.sitemirror.worker.position.ingest.ShardReader;
 import io.sitemirror.worker.position.session.ShardContext;
 import io.sitemirror.worker.position.session.ShardPosition;
+import io.sitemirror.worker.position.session.ShardSession;
 import io.sitemirror.worker.position.store.ClampedStore;
+import io.sitemirror.worker.position.store.StoredState;
 import io.sitemirror.worker.position.wire.CheckpointDecoder;
 import io.sitemirror.worker.position.wire.WireVersion;
 import io.sitemirror.worker.proto.CheckpointGeneration;
 import io.sitemirror.worker.proto.GatewayAnswer;
 import io.sitemirror.worker.proto.GroupCommand;
 import io.sitemirror.worker.proto.GroupStartQuery;
+import io.sitemirror.worker.proto.PositionsRequest;
 import io.sitemirror.worker.proto.PositionsResponse;
 import io.sitemirror.worker.proto.ReplicatedGroup;
 import io.sitemirror.worker.proto.StoredShardProgress;
+import io.sitemirror.worker.topic.TopicCatalog;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -61,9 +61,14 @@ public final class ShardEngine implements ShardReader.Target, StoredState, Excha
     /** Creates the engines of one worker. */
     public static final class Factory {
         private final LookupWaiters waiters = new LookupWaiters();
+        private final HeapBudget heap;
+
+        public Factory(long maxHeapBytes) {
+            heap = new HeapBudget(maxHeapBytes);
+        }
 
         public ShardEngine createEngine(Context context, MirrorScope scope) {
-            return new ShardEngine(context, scope, waiters);
+            return new ShardEngine(context, scope, waiters, heap);
         }
 
         public WireVersion decodeVersion(CheckpointGeneration message) {
@@ -92,10 +97,12 @@ public final class ShardEngine implements ShardReader.Target, StoredState, Excha
     public record PlannedWrites(List<? extends OffsetWrite> writes, long evaluationCount, int queuedCount) {}
 
     /** The status figures of the positions whose source is one site. */
-    public record SourceFigures(int groupCount, int conflictGroupCount, long clampedCount, long oldestUnvalidatedNanos) {}
+    public record SourceFigures(
+            int groupCount, int conflictGroupCount, long clampedCount, long oldestUnvalidatedNanos) {}
 
     /** A request of a command at {@code peerSite} for the groups that {@code selector} accepts. */
-    public record GroupQuery(String peerSite, PositionsRequest request, Predicate<String> selector, TopicCatalog catalog) {}
+    public record GroupQuery(
+            String peerSite, PositionsRequest request, Predicate<String> selector, TopicCatalog catalog) {}
 
     private final ExportBatcher<TrackedPosition> exportBatcher =
             new ExportBatcher<>(position -> position.group.convertingCount > 0);
@@ -111,6 +118,7 @@ public final class ShardEngine implements ShardReader.Target, StoredState, Excha
     private final PlanRunner planner;
     private final CheckpointImporter importer;
     private final GroupTimer timer;
+    private final UnusedGroups unusedGroups;
     private final TableCodec codec;
     private final CommandRunner commands;
     private boolean stateMissing;
@@ -119,7 +127,7 @@ public final class ShardEngine implements ShardReader.Target, StoredState, Excha
     /** The time of the site's restart after which the groups' members were last marked as unconfirmed. */
     private long restartTimeMs;
 
-    private ShardEngine(Context context, MirrorScope scope, LookupWaiters waiters) {
+    private ShardEngine(Context context, MirrorScope scope, LookupWaiters waiters, HeapBudget heap) {
         this.context = context;
         ShardContext io = context.session().getContext();
         offsets = io.offsets();
@@ -129,6 +137,7 @@ public final class ShardEngine implements ShardReader.Target, StoredState, Excha
                 scope,
                 io.scheduler(),
                 waiters,
+                heap,
                 position -> positionSummary.setState(position, TranslationState.NONE, ""));
         reachability = new SiteReachability(context);
         view = new PartitionView(table, offsets, reachability);
@@ -138,6 +147,7 @@ public final class ShardEngine implements ShardReader.Target, StoredState, Excha
         planner = new PlanRunner(table, view, advances, summary, new ReplayChecker(context.session(), table));
         importer = new CheckpointImporter(table, advances, offsets, planner);
         timer = new GroupTimer(table);
+        unusedGroups = new UnusedGroups(table);
         codec = new TableCodec(table);
         commands = new CommandRunner(table, summary);
     }
@@ -228,8 +238,10 @@ public final class ShardEngine implements ShardReader.Target, StoredState, Excha
     }
 
     @Override
-    public void importFacts(ReplicatedGroup facts) {
+    public void importFacts(String sender, ReplicatedGroup facts) {
+        unusedGroups.evictRestartedGroup(facts);
         importer.importFacts(facts);
+        unusedGroups.recordReport(sender, facts);
     }
 
     @Override
@@ -295,7 +307,11 @@ public final class ShardEngine implements ShardReader.Target, StoredState, Excha
                             .forEach(table.positionsToExport::add));
         }
         converter.convertCommits(sinceNanos);
-        seeder.seedGroups(outageChanged, summary::checkGroup);
+        seeder.seedGroups(outageChanged, group -> {
+            summary.checkGroup(group);
+            unusedGroups.checkGroup(group);
+        });
+        unusedGroups.evictGroups(reachability.hasOutage());
     }
 
     /** Returns a time before the oldest commit that cannot be exported yet, or the maximum if there is none. */

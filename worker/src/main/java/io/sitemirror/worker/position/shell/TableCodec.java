@@ -119,6 +119,7 @@ final class TableCodec {
         if (stored.facts != null) {
             group.clientLeaderEpoch = stored.facts.getClientLeaderEpoch();
             group.rehearsal = stored.facts.getRehearsal();
+            group.unusedSites = List.copyOf(stored.facts.getUnusedSitesList());
             group.joinTimeMs = stored.facts.getJoinTimeMs();
             group.runPatterns = Set.copyOf(stored.facts.getRunPatternsList());
         }

@@ -146,6 +146,7 @@ final class TableExport implements ShardExport {
             encoder.addFacts(FactsCodec.encodeFacts(facts)
                     .putAllInferredTopics(findInferredTopics(facts))
                     .setGroup(group.getName())
+                    .setUnused(group.unusedSites.contains(table.getScope().site()))
                     .addAllTopics(origins.stream()
                             .map(origin ->
                                     origin.toLocalPartition(target.getSite()).topic())

@@ -22,13 +22,15 @@ import org.jspecify.annotations.Nullable;
 final class TrackedGroup extends Group {
     static final int MAX_RUN_PATTERN_COUNT = 16;
 
+    private static final TopicPartition NO_PARTITION = new TopicPartition("", 0);
+
     /** The positions that share one record of the checkpoint topic. */
     static final class Block {
         static final int MAX_POSITION_COUNT = 16;
 
         final TrackedGroup group;
         final int index;
-        final List<TrackedPosition> positions = new ArrayList<>();
+        final List<TrackedPosition> positions = new ArrayList<>(1);
         int metadataPartCount;
 
         private Block(TrackedGroup group, int index) {
@@ -40,7 +42,7 @@ final class TrackedGroup extends Group {
     final GroupTable owner;
 
     /** Stands for the group's facts in the export queues. */
-    final TrackedPosition factsEntry = new TrackedPosition(this, GroupListener.GROUP_INDEX, new TopicPartition("", 0));
+    final TrackedPosition factsEntry = new TrackedPosition(this, GroupListener.GROUP_INDEX, NO_PARTITION);
 
     /** The parts of the subscription, by the key of their record. */
     final Map<String, Subscription> subscriptions = new HashMap<>();
@@ -63,6 +65,9 @@ final class TrackedGroup extends Group {
     /** When a local checkpoint last changed, or the group was loaded. */
     long exportNanos;
 
+    /** The sites, this one included, at which the group {@link #isUnused}. */
+    List<String> unusedSites = List.of();
+
     /** The number of positions whose commit waits for a lookup. */
     int convertingCount;
 
@@ -79,7 +84,7 @@ final class TrackedGroup extends Group {
     @Nullable
     String exceededSeedLimit;
 
-    private final List<@Nullable TrackedPosition> positions = new ArrayList<>();
+    private final List<@Nullable TrackedPosition> positions = new ArrayList<>(1);
     private final Int2ObjectMap<Block> blocks = new Int2ObjectOpenHashMap<>(1);
 
     /** All blocks with a lower index are full. */

@@ -1,10 +1,5 @@
 package io.sitemirror.worker.topic.admin;
 
-import org.jspecify.annotations.Nullable;
-import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.common.errors.InvalidReplicaAssignmentException;
-import org.apache.kafka.common.errors.InvalidRequestException;
-import org.apache.kafka.common.errors.PolicyViolationException;
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.runtime.Backoff;
 import io.sitemirror.worker.runtime.DaemonThreads;
@@ -20,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.config.ConfigResource;
@@ -27,8 +23,12 @@ import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.InvalidPartitionsException;
+import org.apache.kafka.common.errors.InvalidReplicaAssignmentException;
+import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.jspecify.annotations.Nullable;
 
 /** Creates the topics that hold the workers' durable state. Thread-safe. */
 public final class InternalTopics implements AutoCloseable {
@@ -190,7 +190,7 @@ public final class InternalTopics implements AutoCloseable {
     }
 
     private void createTopic(
- String name, int partitionCount, Map<String, String> extraConfigs, @Nullable ShardPlacement placement) {
+            String name, int partitionCount, Map<String, String> extraConfigs, @Nullable ShardPlacement placement) {
         Durability durability =
                 Durability.resolve(admin, config.get().replication().factor());
         Map<String, String> configs = new HashMap<>(DEFAULT_CONFIGS);
@@ -227,8 +227,9 @@ public final class InternalTopics implements AutoCloseable {
             return false;
         }
         try {
-            TopicAdmin.getResult(admin.createTopics(List.of(new NewTopic(topic.name(), replicas).configs(topic.configs())))
-                    .all());
+            TopicAdmin.getResult(
+                    admin.createTopics(List.of(new NewTopic(topic.name(), replicas).configs(topic.configs())))
+                            .all());
             return true;
         } catch (InvalidReplicaAssignmentException | InvalidRequestException | PolicyViolationException e) {
             return false;

@@ -18,7 +18,8 @@ import org.apache.kafka.common.TopicPartitionInfo;
  */
 public record ShardPlacement(int leaderIndex) {
     /** Returns the broker IDs by partition, or an empty map if {@code offsetsTopic} has fewer partitions or replicas. */
-    public Map<Integer, List<Integer>> assignReplicas(TopicDescription offsetsTopic, int partitionCount, int replicaCount) {
+    public Map<Integer, List<Integer>> assignReplicas(
+            TopicDescription offsetsTopic, int partitionCount, int replicaCount) {
         Map<Integer, List<Integer>> assignments = new TreeMap<>();
         for (TopicPartitionInfo partition : offsetsTopic.partitions()) {
             List<Integer> brokerIds = new ArrayList<>(listBrokerIds(partition));

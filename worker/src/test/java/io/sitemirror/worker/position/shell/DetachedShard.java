@@ -33,21 +33,27 @@ public final class DetachedShard {
 
     public final ShardEngine engine;
 
-    private final ShardEngine.Factory factory = new ShardEngine.Factory();
+    private final ShardEngine.Factory factory;
+    final ProblemRegistry problems = new ProblemRegistry();
+
     private final Scheduler clock;
     private final ShardSession session;
 
     public DetachedShard(MirrorScope scope, Scheduler clock, OffsetTranslator offsets) {
+        this(scope, clock, offsets, new ShardEngine.Factory(Long.MAX_VALUE));
+    }
+
+    DetachedShard(MirrorScope scope, Scheduler clock, OffsetTranslator offsets, ShardEngine.Factory factory) {
+        this.factory = factory;
         this.clock = clock;
-        ShardContext context = new ShardContext(clock, null, null, null, clock, null, offsets, new ProblemRegistry());
+        ShardContext context = new ShardContext(clock, null, null, null, clock, null, offsets, problems);
         session = new ShardSession(context, new ShardId(0, 1), 1, failure -> {
             throw failure;
         });
         ImportProgress progress = new ImportProgress();
         progress.setReceived(
                 scope.configuredSites().stream().collect(Collectors.toMap(site -> site, site -> clock.getNanoTime())));
-        engine = 
-                factory.createEngine(new ShardEngine.Context(session, null, progress, clock.getNanoTime()), scope);
+        engine = factory.createEngine(new ShardEngine.Context(session, null, progress, clock.getNanoTime()), scope);
     }
 
     public static WireVersion decodeVersion(CheckpointGeneration message) {
