@@ -13,6 +13,8 @@ import picocli.CommandLine.Command;
             TakeoverBenchmark.class,
             FailuresBenchmark.class,
             DrainBenchmark.class,
+            SwitchBenchmark.class,
+            GatewayBenchmark.class,
             SuiteBenchmark.class
         })
 public final class BenchCommand {}

@@ -52,6 +52,10 @@ public final class Experiment {
         void run(Experiment experiment, Report report) throws InterruptedException, IOException;
     }
 
+    interface TestbedTask {
+        Report run(Testbed testbed) throws InterruptedException, IOException;
+    }
+
     /** A condition that a scenario waits for did not occur. */
     public static final class StepTimeoutException extends RuntimeException {
         private static final long serialVersionUID = 1;
@@ -84,16 +88,24 @@ public final class Experiment {
     public static Report runOnTestbed(ExperimentOptions options, JvmProfile profile, Scenario scenario)
             throws InterruptedException, IOException {
         Progress progress = createProgress(options);
-        Path directory = options.directory == null ? Files.createTempDirectory("sitemirror-") : options.directory;
-        progress.printStep("Starting north, east and harbor; logs are in " + directory);
         options.load.setTopicConfig(SmallIndexes.TOPIC_CONFIG);
-        Report report;
-        try (Testbed testbed = Testbed.start(options.createTestbedOptions(directory, profile))) {
-            testbed.setLinkShape(Testbed.HARBOR, options.adjustLinkShape(testbed.getLinkShape(Testbed.HARBOR)));
+        return runInTestbed(options, profile, progress, testbed -> {
             for (String site : Testbed.SITES) {
                 SmallIndexes.applyToNewTopics(testbed.getBootstrapServers(site));
             }
-            report = new Experiment(options, testbed.getBootstrapServers(), testbed, progress).runScenario(scenario);
+            return new Experiment(options, testbed.getBootstrapServers(), testbed, progress).runScenario(scenario);
+        });
+    }
+
+    /** Starts a testbed without a load, runs {@code task} and stops the testbed. */
+    static Report runInTestbed(ExperimentOptions options, JvmProfile profile, Progress progress, TestbedTask task)
+            throws InterruptedException, IOException {
+        Path directory = options.directory == null ? Files.createTempDirectory("sitemirror-") : options.directory;
+        progress.printStep("Starting north, east and harbor; logs are in " + directory);
+        Report report;
+        try (Testbed testbed = Testbed.start(options.createTestbedOptions(directory, profile))) {
+            testbed.setLinkShape(Testbed.HARBOR, options.adjustLinkShape(testbed.getLinkShape(Testbed.HARBOR)));
+            report = task.run(testbed);
         }
         if (options.directory == null && report.isSuccessful()) {
             Utils.delete(directory.toFile());
@@ -260,7 +272,7 @@ public final class Experiment {
         return monitor.getSamplesSince(timeMs);
     }
 
-    private static Progress createProgress(ExperimentOptions options) {
+    static Progress createProgress(ExperimentOptions options) {
         return new Progress(options.json ? System.err : System.out);
     }
 

@@ -4,6 +4,7 @@ import io.sitemirror.testbed.launcher.JvmProfile;
 import io.sitemirror.testbed.launcher.Replicator;
 import io.sitemirror.testbed.launcher.Role;
 import io.sitemirror.testbed.launcher.TestbedOptions;
+import io.sitemirror.testbed.load.GatewayClients;
 import io.sitemirror.testbed.load.LoadOptions;
 import io.sitemirror.testbed.shaper.LinkShape;
 import io.sitemirror.worker.config.BitRate;
@@ -103,6 +104,7 @@ public final class ExperimentOptions {
     boolean json;
 
     private Consumer<TestbedOptions.Builder> testbedCustomizer = builder -> {};
+    private int gatewayCount;
 
     public LoadOptions getLoad() {
         return load;
@@ -132,6 +134,16 @@ public final class ExperimentOptions {
         testbedCustomizer = customizer;
     }
 
+    /** Adds gateways, whose route has only the producers' topic of {@link GatewayRun}. */
+    public void setGatewayCount(int count) {
+        gatewayCount = count;
+    }
+
+    /** Returns whether the sites run this checkout's workers, which gateways need. */
+    public boolean supportsGateways() {
+        return replicator == Replicator.SITEMIRROR && workerBuild == null;
+    }
+
     public int getBrokerCount() {
         return Objects.requireNonNullElse(brokerCount, 1);
     }
@@ -147,6 +159,8 @@ public final class ExperimentOptions {
                 .workerCount(getWorkerCount())
                 .budgetBitsPerSecond(getBudgetBitsPerSecond())
                 .basePort(basePort)
+                .gatewayCount(gatewayCount)
+                .producerTopics(GatewayClients.TOPIC)
                 .jvmProfile(profile)
                 .workerYaml(workerYaml);
         if (profile == JvmProfile.BENCHMARK) {

@@ -20,10 +20,18 @@ public record SurvivorFill(long recordCount, int startMs, int endMs) {
     /** Lets {@code laggingSite} fall behind for {@code lag}, kills {@code origin}, and reconnects the two survivors. */
     public static SurvivorFill loseSite(Experiment experiment, String origin, String laggingSite, Duration lag)
             throws InterruptedException {
+        return loseSite(experiment, origin, laggingSite, lag, () -> {});
+    }
+
+    /** Like the other {@code loseSite}, and runs {@code onOriginDark} once the origin is killed. */
+    public static SurvivorFill loseSite(
+            Experiment experiment, String origin, String laggingSite, Duration lag, Runnable onOriginDark)
+            throws InterruptedException {
         SiteFaults faults = new SiteFaults(experiment);
         faults.cutSite(laggingSite);
         experiment.runFor(lag);
         faults.stopSite(origin);
+        onOriginDark.run();
         faults.healSite(laggingSite);
         return waitForRecords(experiment, origin);
     }

@@ -2,6 +2,7 @@ package io.sitemirror.testbed.chaos;
 
 import io.sitemirror.testbed.bench.Experiment;
 import io.sitemirror.testbed.bench.ExperimentOptions;
+import io.sitemirror.testbed.bench.GatewayRun;
 import io.sitemirror.testbed.bench.Measurement;
 import io.sitemirror.testbed.bench.Report;
 import io.sitemirror.testbed.checker.HistoryChecker;
@@ -16,9 +17,11 @@ import java.util.DoubleSummaryStatistics;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -57,6 +60,14 @@ public final class ChaosCommand implements Callable<Integer> {
             description = "Kinds of fault. Default: ${COMPLETION-CANDIDATES}.")
     Set<FaultKind> kinds = EnumSet.allOf(FaultKind.class);
 
+    @Option(
+            names = "--gateways",
+            paramLabel = "N",
+            description =
+                    "Gateways, which are killed and switched under their own clients during every round; 0 for none. Default: 2.")
+    @Nullable
+    Integer gatewayCount;
+
     @Option(names = "--keep-going", description = "Continue after a round in which a promise was violated.")
     boolean keepGoing;
 
@@ -84,6 +95,7 @@ public final class ChaosCommand implements Callable<Integer> {
             throw new IllegalArgumentException("--faults must be at least 1, but is " + faultCount);
         }
 
+        options.setGatewayCount(Objects.requireNonNullElse(gatewayCount, options.supportsGateways() ? 2 : 0));
         options.setTestbedCustomizer(testbed -> testbed.workerIsolation(true)
                 .brokerVersion(getOldestVersionSite(), TestbedOptions.OLDEST_BROKER_VERSION)
                 // With old timestamps, brokers then forget the workers' producers between most batches.
@@ -131,6 +143,20 @@ public final class ChaosCommand implements Callable<Integer> {
         report.putFinal("outstanding_count", () -> (double) checker.countOutstanding());
         report.putFinal("move_count", moves::getCompletedCount);
         experiment.startLoad(Duration.ZERO, report);
+        try (GatewayRun gateways =
+                experiment.getTestbed().getOptions().gatewayCount() > 0 ? new GatewayRun(experiment) : null) {
+            runUnderLoad(experiment, disks, gateways, report);
+            if (gateways != null) {
+                gateways.finish(report, "gateway_");
+            }
+        }
+    }
+
+    private void runUnderLoad(Experiment experiment, MemoryDisks disks, @Nullable GatewayRun gateways, Report report)
+            throws InterruptedException {
+        if (gateways != null) {
+            gateways.startChecking();
+        }
         ConcurrentSteps.runAll(List.of(
                 () -> experiment.runFor(WARM_UP),
                 () -> moves.runRound(experiment, options.getLoad().getSeed())));
@@ -140,9 +166,12 @@ public final class ChaosCommand implements Callable<Integer> {
         }
         Measurement measurement = new Measurement(experiment);
         RoundRunner runner = new RoundRunner(experiment, disks, !recoveryIntervals);
+        GatewayFaults gatewayFaults =
+                new GatewayFaults(experiment, gateways, options.getLoad().getSeed());
         try {
-            runRounds(experiment, disks, runner, report);
+            runRounds(experiment, disks, runner, gatewayFaults, report);
         } finally {
+            report.put("gateway_fault_counts", gatewayFaults.getFaultCounts());
             report.put("fault_count", runner.getFaultCount());
             report.put("fault_counts", runner.getFaultCounts());
             report.put("duration_s", experiment.getTimeMs() / 1e3);
@@ -163,7 +192,8 @@ public final class ChaosCommand implements Callable<Integer> {
         runner.waitForRecovery();
     }
 
-    private void runRounds(Experiment experiment, MemoryDisks disks, RoundRunner runner, Report report)
+    private void runRounds(
+            Experiment experiment, MemoryDisks disks, RoundRunner runner, GatewayFaults gatewayFaults, Report report)
             throws InterruptedException {
         HistoryChecker checker = experiment.getChecker();
         DoubleSummaryStatistics convergenceSeconds = new DoubleSummaryStatistics();
@@ -175,7 +205,10 @@ public final class ChaosCommand implements Callable<Integer> {
         for (List<List<Fault>> round = plan.planRound(); !round.isEmpty(); round = plan.planRound()) {
             MeasurementWindow window = checker.startWindow();
             int previousFaultCount = runner.getFaultCount();
-            double seconds = runner.runRound(round) / 1e3;
+            List<List<Fault>> faults = round;
+            gatewayFaults.injectDuring(() -> runner.injectFaults(faults));
+            double seconds = runner.waitForRecovery() / 1e3;
+            gatewayFaults.waitForRecovery();
             if (moves.isEnabled()
                     && runner.getFaultCount() / FAULTS_PER_MOVE_ROUND > previousFaultCount / FAULTS_PER_MOVE_ROUND) {
                 runMovesUnderWorkerFaults(experiment, disks, options.getLoad().getSeed() + runner.getFaultCount());

@@ -41,15 +41,7 @@ final class RoundRunner {
         return faultCounts.values().stream().mapToInt(Double::intValue).sum();
     }
 
-    /**
-     * Runs {@code sequences} concurrently and waits until its writes, copies and positions have all arrived, so that a later
-     * fault cannot hide a stall by restarting a worker. Returns the milliseconds from the end of the last fault until the copies are current.
-     */
-    int runRound(List<List<Fault>> sequences) throws InterruptedException {
-        injectFaults(sequences);
-        return waitForRecovery();
-    }
-
+    /** Runs {@code sequences} concurrently. */
     void injectFaults(List<List<Fault>> sequences) throws InterruptedException {
         Phaser barrier = new Phaser() {
             @Override
@@ -62,6 +54,10 @@ final class RoundRunner {
                 .toList());
     }
 
+    /**
+     * Waits until the round's writes, copies and positions have all arrived, so that a later fault cannot hide a stall by
+     * restarting a worker. Returns the milliseconds until the copies are current.
+     */
     int waitForRecovery() throws InterruptedException {
         Testbed.SITES.forEach(site -> WorkerFaults.requireRunningWorkers(experiment.getTestbed(), site));
         int endMs = experiment.getTimeMs();

@@ -70,6 +70,11 @@ public final class HistoryChecker {
         return new SurvivorCheck(run, partitions, origin);
     }
 
+    /** Returns a history whose violations count as this checker's. */
+    public GatewayHistory createGatewayHistory(int partitionCount) {
+        return new GatewayHistory(run.violations, partitionCount);
+    }
+
     public List<String> getSites() {
         return run.sites;
     }

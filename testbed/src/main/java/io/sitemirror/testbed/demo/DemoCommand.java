@@ -4,6 +4,7 @@ import static io.sitemirror.testbed.launcher.Testbed.HARBOR;
 
 import io.sitemirror.testbed.bench.Experiment;
 import io.sitemirror.testbed.bench.ExperimentOptions;
+import io.sitemirror.testbed.bench.GatewayRun;
 import io.sitemirror.testbed.bench.Measurement;
 import io.sitemirror.testbed.bench.NorthOutage;
 import io.sitemirror.testbed.bench.Report;
@@ -12,13 +13,16 @@ import io.sitemirror.testbed.bench.SurvivorFill;
 import io.sitemirror.testbed.checker.MeasurementWindow;
 import io.sitemirror.testbed.launcher.JvmProfile;
 import io.sitemirror.testbed.launcher.Testbed;
+import io.sitemirror.worker.topic.admin.TopicAdmin;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -77,6 +81,7 @@ public final class DemoCommand implements Callable<Integer> {
         double scale = options.getLoad().getScale();
         options.setDefaultBudget(
                 Math.round(Math.max(scale, DEFAULT_SCALE) * ExperimentOptions.BIXBY_BUDGET_BITS_PER_SECOND));
+        options.setGatewayCount(options.supportsGateways() ? 1 : 0);
         JvmProfile profile = scale <= MAX_SMALL_JVM_SCALE ? JvmProfile.SMALL : JvmProfile.BENCHMARK;
         return Experiment.runOnTestbed(options, profile, this::runScenario)
                 .print(spec.commandLine().getOut(), options.isJson());
@@ -104,15 +109,44 @@ public final class DemoCommand implements Callable<Integer> {
         experiment.startLoad(stepInterval, report);
         Measurement measurement = new Measurement(experiment);
         SiteFaults faults = new SiteFaults(experiment);
-        runLinkOutage(experiment, faults, report);
-        experiment.printStep("Cutting Harbor's link for " + SURVIVOR_LAG.toSeconds()
-                + " s, and killing all of North before it returns");
-        SurvivorFill fill = SurvivorFill.loseSite(experiment, Testbed.NORTH, HARBOR, SURVIVOR_LAG);
-        experiment.printStep("Harbor copied North's records from East: " + fill.describe());
-        fill.addTo(report);
-        NorthOutage.runAfterStop(experiment, stepInterval, report);
+        try (GatewayRun gateway = options.supportsGateways() ? new GatewayRun(experiment) : null) {
+            runLinkOutage(experiment, faults, report);
+            runSiteOutage(experiment, gateway, report);
+        }
         measurement.stop();
         measurement.reportLoad(report);
+    }
+
+    private void runSiteOutage(Experiment experiment, @Nullable GatewayRun gateway, Report report)
+            throws InterruptedException {
+        if (gateway != null) {
+            gateway.startChecking();
+        }
+        experiment.printStep("Cutting Harbor's link for " + SURVIVOR_LAG.toSeconds()
+                + " s, and killing all of North before it returns");
+        CompletableFuture<Void> northDark = new CompletableFuture<>();
+        CompletableFuture<Void> routeSwitch = northDark.thenRunAsync(() -> {
+            if (gateway != null) {
+                experiment.printStep("Running 'sitemirror switch --to east' for the gateway's clients");
+                experiment.getTestbed().switchRoute(Testbed.EAST, false);
+            }
+        });
+        SurvivorFill fill =
+                SurvivorFill.loseSite(experiment, Testbed.NORTH, HARBOR, SURVIVOR_LAG, () -> northDark.complete(null));
+        experiment.printStep("Harbor copied North's records from East: " + fill.describe());
+        fill.addTo(report);
+        TopicAdmin.getResult(routeSwitch);
+        NorthOutage.runAfterStop(experiment, stepInterval, report);
+        if (gateway != null) {
+            gateway.waitForMembers(Testbed.EAST);
+            double pauseSeconds = gateway.takeMaxPauseSeconds();
+            experiment.printStep(String.format(
+                    Locale.ROOT,
+                    "The gateway's consumers moved to East without a restart; their longest pause was %.1f s",
+                    pauseSeconds));
+            report.put("gateway_pause_max_s", pauseSeconds);
+            gateway.finish(report, "gateway_");
+        }
     }
 
     private void runLinkOutage(Experiment experiment, SiteFaults faults, Report report) throws InterruptedException {

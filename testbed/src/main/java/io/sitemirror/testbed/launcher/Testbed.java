@@ -1,5 +1,6 @@
 package io.sitemirror.testbed.launcher;
 
+import io.sitemirror.gateway.GatewayStatus;
 import io.sitemirror.gateway.api.ListenerRole;
 import io.sitemirror.testbed.shaper.ByteCounts;
 import io.sitemirror.testbed.shaper.LinkShape;
@@ -145,6 +146,12 @@ public interface Testbed extends AutoCloseable {
 
     /** Returns {@code http://HOST:PORT} of a gateway. */
     URI getGatewayHttpUri(int index);
+
+    /** Returns a gateway's status if it answers. */
+    default Optional<GatewayStatus> fetchGatewayStatus(int index) {
+        return Io.fetchPage(getGatewayHttpUri(index).resolve("/status"))
+                .map(body -> Io.callUnchecked(() -> Json.decode(body, GatewayStatus.class)));
+    }
 
     /** Sends SIGKILL and waits for the exit. */
     void killGateway(int index);

@@ -28,7 +28,8 @@ public record TestbedOptions(
         boolean workerIsolation,
         Map<String, String> mirrorMakerProperties,
         int checkpointTaskCount,
-        int gatewayCount) {
+        int gatewayCount,
+        @Nullable String producerTopics) {
     public static final String CURRENT_BROKER_VERSION = "4.4.0";
     public static final String OLDEST_BROKER_VERSION = "3.9.1";
     /** Kafka's default maps two sparse 10 MiB files per partition, which stalls a broker with thousands of partitions. */
@@ -98,6 +99,7 @@ public record TestbedOptions(
         private long budgetBitsPerSecond = 400_000_000;
         private int basePort;
         private int gatewayCount;
+        private @Nullable String producerTopics;
         private boolean workerIsolation;
         private Replicator replicator = Replicator.SITEMIRROR;
         private JvmProfile jvmProfile = JvmProfile.SMALL;
@@ -130,6 +132,12 @@ public record TestbedOptions(
         /** Gateways of the route {@link Testbed#ROUTE}, which starts at North. */
         public Builder gatewayCount(int count) {
             gatewayCount = count;
+            return this;
+        }
+
+        /** The pattern of the topics that workers prepare for that route, instead of all. */
+        public Builder producerTopics(String pattern) {
+            producerTopics = pattern;
             return this;
         }
 
@@ -227,7 +235,8 @@ public record TestbedOptions(
                     workerIsolation,
                     Map.copyOf(mirrorMakerProperties),
                     checkpointTaskCount,
-                    gatewayCount);
+                    gatewayCount,
+                    producerTopics);
         }
     }
 }

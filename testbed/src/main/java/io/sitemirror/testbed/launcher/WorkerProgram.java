@@ -100,8 +100,10 @@ record WorkerProgram(TestbedOptions options, PortLayout ports, TestbedDirectory 
                     .add(Testbed.EAST);
         }
         if (options.gatewayCount() > 0) {
-            Testbed.SITES.forEach(
-                    config.putObject("routes").putObject(Testbed.ROUTE).putArray("sites")::add);
+            ObjectNode route = config.putObject("routes").putObject(Testbed.ROUTE);
+            Testbed.SITES.forEach(route.putArray("sites")::add);
+            Optional.ofNullable(options.producerTopics())
+                    .ifPresent(pattern -> route.putArray("producer-topics").add(pattern));
         }
         config.putObject("tls")
                 .put("ca", "tls/ca.pem")

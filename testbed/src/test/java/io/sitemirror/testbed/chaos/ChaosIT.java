@@ -72,6 +72,10 @@ class ChaosIT {
         assertThat(report.required("outstanding_count").asLong())
                 .as("outstanding_count in %s", report)
                 .isZero();
+        assertThat(report.at("/gateway_fault_counts/switch").asInt())
+                .as("switches in %s", report)
+                .isPositive();
+        assertThat(report.required("gateway_write_count").asInt()).isPositive();
         for (String promise : List.of("P2", "P3", "P4", "P7")) {
             assertThat(report.at("/promises/" + promise + "/outcome").asText())
                     .as(promise)

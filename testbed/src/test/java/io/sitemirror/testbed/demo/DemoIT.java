@@ -33,6 +33,8 @@ class DemoIT {
         assertThat(report.at("/failover/group_count").asInt())
                 .isPositive()
                 .isEqualTo(report.at("/failback/group_count").asInt());
+        assertThat(report.required("gateway_write_count").asInt()).isPositive();
+        assertThat(report.required("gateway_skipped_record_count").asInt()).isZero();
         assertThat(ProcessHandle.current().descendants()).isSubsetOf(earlierProcesses);
     }
 }

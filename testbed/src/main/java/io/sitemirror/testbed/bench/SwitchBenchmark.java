@@ -1,0 +1,70 @@
+package io.sitemirror.testbed.bench;
+
+import static io.sitemirror.testbed.launcher.Testbed.EAST;
+import static io.sitemirror.testbed.launcher.Testbed.NORTH;
+
+import java.time.Duration;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "switch",
+        description =
+                "Pauses, skips and repeats of running stock clients when North goes dark and their route is switched.")
+final class SwitchBenchmark extends Benchmark {
+    private static final int GROUP_SIZE = 4;
+
+    /** Each partition gets a record every 100 ms, which is the resolution of the pause. */
+    private static final int RECORDS_PER_SECOND = 10 * GROUP_SIZE;
+
+    @Option(
+            names = "--members",
+            paramLabel = "N",
+            description = "Consumers behind the gateway, in groups of " + GROUP_SIZE + ". Default: ${DEFAULT-VALUE}.")
+    int memberCount = 32;
+
+    @Override
+    void prepareOptions() {
+        if (!sites.isEmpty() || memberCount < GROUP_SIZE || memberCount % GROUP_SIZE != 0) {
+            throw new IllegalArgumentException(
+                    "bench switch needs its own testbed, and --members must be a positive multiple of " + GROUP_SIZE);
+        }
+        options.setGatewayCount(1);
+    }
+
+    @Override
+    void measure(Experiment experiment, Report report) throws InterruptedException {
+        Measurement measurement = new Measurement(experiment);
+        try (GatewayRun run = new GatewayRun(experiment, memberCount / GROUP_SIZE, GROUP_SIZE, RECORDS_PER_SECOND)) {
+            run.startChecking();
+            experiment.runFor(LOAD_PERIOD.multipliedBy(2));
+            report.put("steady_pause_max_s", run.takeMaxPauseSeconds());
+
+            experiment.printStep("Killing all of North, and switching the route to East");
+            new SiteFaults(experiment).stopSite(NORTH);
+            measureSwitch(experiment, run, EAST, report, "");
+            NorthOutage.runAfterStop(experiment, LOAD_PERIOD, report);
+            report.put("site_return_pause_max_s", run.takeMaxPauseSeconds());
+
+            experiment.printStep("Switching the route back to North");
+            measureSwitch(experiment, run, NORTH, report, "failback_");
+            run.finish(report, "");
+        }
+        measurement.stop();
+        measurement.reportLoad(report);
+    }
+
+    /** Members read on from their positions in memory before they rejoin, so the pause is taken after both. */
+    private static void measureSwitch(
+            Experiment experiment, GatewayRun run, String site, Report report, String fieldPrefix)
+            throws InterruptedException {
+        int startMs = experiment.getTimeMs();
+        experiment.getTestbed().switchRoute(site, false);
+        report.put(fieldPrefix + "switch_command_s", (experiment.getTimeMs() - startMs) / 1e3);
+        run.waitForMembers(site);
+        report.put(fieldPrefix + "rejoin_max_s", (experiment.getTimeMs() - startMs) / 1e3);
+        run.waitForProgress();
+        experiment.runFor(Duration.ofSeconds(2));
+        report.put(fieldPrefix + "pause_max_s", run.takeMaxPauseSeconds());
+    }
+}
