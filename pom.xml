@@ -30,6 +30,7 @@
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- Pinned: io.sitemirror.worker.kafka uses classes of kafka-clients that are not public API. -->
+    <assertj.version>3.27.7</assertj.version>
     <kafka.version>4.4.0</kafka.version>
     <jazzer.version>0.30.0</jazzer.version>
     <protobuf.version>4.36.2</protobuf.version>
@@ -133,7 +134,7 @@
     <dependency>
       <groupId>org.assertj</groupId>
       <artifactId>assertj-core</artifactId>
-      <version>3.27.7</version>
+      <version>${assertj.version}</version>
       <scope>test</scope>
     </dependency>
     <dependency>

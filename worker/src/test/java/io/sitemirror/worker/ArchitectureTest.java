@@ -10,7 +10,7 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
-import io.sitemirror.worker.testing.Documents;
+import io.sitemirror.testing.Documents;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;

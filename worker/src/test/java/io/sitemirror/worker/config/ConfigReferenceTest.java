@@ -3,7 +3,7 @@ package io.sitemirror.worker.config;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-import io.sitemirror.worker.testing.Documents;
+import io.sitemirror.testing.Documents;
 import java.io.IOException;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;

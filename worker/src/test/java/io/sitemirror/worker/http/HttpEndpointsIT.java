@@ -3,6 +3,8 @@ package io.sitemirror.worker.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sitemirror.testing.Documents;
+import io.sitemirror.testing.ExternalPrograms;
 import io.sitemirror.worker.config.HostPort;
 import io.sitemirror.worker.coordination.Membership;
 import io.sitemirror.worker.coordination.SiteAssignment;
@@ -20,8 +22,6 @@ import io.sitemirror.worker.status.ProblemRegistry;
 import io.sitemirror.worker.status.Table;
 import io.sitemirror.worker.status.WorkerReporter;
 import io.sitemirror.worker.status.WorkerSample;
-import io.sitemirror.worker.testing.Documents;
-import io.sitemirror.worker.testing.ExternalPrograms;
 import io.sitemirror.worker.testing.StaticMembership;
 import io.sitemirror.worker.testing.TestConfigs;
 import java.io.IOException;
@@ -197,16 +197,7 @@ class HttpEndpointsIT {
                     .isNotEmpty()
                     .isSubsetOf(Documents.findAll(metrics, "# HELP (\\w+)"));
         }
-        StringBuilder table = new StringBuilder("| Metric | Labels | Meaning |\n|---|---|---|\n");
-        for (String help : Documents.findAll(metrics, "# HELP (.*)")) {
-            String[] nameAndText = help.split(" ", 2);
-            String labels =
-                    Documents.findAll(metrics, nameAndText[0] + "\\{(.*)}").get(0);
-            table.append("| `%s` | %s | %s |\n"
-                    .formatted(
-                            nameAndText[0], String.join(", ", Documents.findAll(labels, "(\\w+)=")), nameAndText[1]));
-        }
-        Documents.assertGeneratedSection(Path.of("docs/metrics.md"), table.toString());
+        Documents.assertGeneratedSection(Path.of("docs/metrics.md"), Documents.formatMetricsTable(metrics));
     }
 
     @Test

@@ -3,7 +3,7 @@ package io.sitemirror.worker.migration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.sitemirror.worker.testing.Documents;
+import io.sitemirror.testing.Documents;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

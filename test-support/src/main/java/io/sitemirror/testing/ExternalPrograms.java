@@ -1,4 +1,4 @@
-package io.sitemirror.worker.testing;
+package io.sitemirror.testing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;

@@ -1,4 +1,4 @@
-package io.sitemirror.worker.testing;
+package io.sitemirror.testing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -32,6 +32,18 @@ public final class Documents {
                 .results()
                 .map(match -> match.group(1))
                 .toList();
+    }
+
+    /** Returns the reference of a page in the Prometheus text format. */
+    public static String formatMetricsTable(String metrics) {
+        StringBuilder table = new StringBuilder("| Metric | Labels | Meaning |\n|---|---|---|\n");
+        for (String help : findAll(metrics, "# HELP (.*)")) {
+            String[] nameAndText = help.split(" ", 2);
+            String labels = findAll(metrics, nameAndText[0] + "\\{(.*)}").get(0);
+            table.append("| `%s` | %s | %s |\n"
+                    .formatted(nameAndText[0], String.join(", ", findAll(labels, "(\\w+)=")), nameAndText[1]));
+        }
+        return table.toString();
     }
 
     /** Asserts the text between the "generated" comments of {@code document}; {@code -Ddocs.update} rewrites it. */

@@ -1,0 +1,70 @@
+# Releasing the gateway: routes, prepared topics, security and limits
+
+[gateway.md](gateway.md) has the consumers' side. This file has what made the proxy usable by an operator.
+
+## Who creates and replicates a route
+
+| Option | Verdict |
+|---|---|
+| `switch` creates it | The first step of a setup would be a command named after a failure, and a site that was dark during a switch would keep the old generation for good. |
+| Gateways write it | They have no leader, and would need Write on an internal topic. |
+| **The leader of the route's first site creates it; every leader fetches its peers' latest generations** | Chosen. Creation waits until all sites of the route answer that they lack it, because a silent one could hold another numbering. |
+
+The first generation has the decision time 0, so a concurrent `switch` replaces it. A leader reads the whole topic every 2 s instead of tailing it: it has one record per switch,
+and a restore or a deletion then needs no code. Nothing else is stored in that topic, because `RestoreCheck` takes its last record as evidence.
+
+## Prepared topics
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Which topics | Those of the route's active site that match `producer-topics`, by default all | All sites' topics: none could ever be deleted. An empty default: producers would fail at the first switch, when it is too late. |
+| When | 15 s after the first sight, or at once when the route moves or the site fails | At once: a tool that creates a topic at each site in turn would get `TopicExistsException` at the second. |
+| Deletion | Never | Deleting an empty one: Kafka has no conditional deletion, so a write could be acknowledged between the check and the request. |
+| Which topics workers change | Only those in `__sitemirror.prepared-topics` | Any with fewer partitions: that would move the keys of the site's own producers. Only empty ones: they would stop following after the first switch. |
+| Configs of one with records | Only raised limits | All: a purge by `retention.ms=1` at the active site would delete records that no other site may have yet. |
+| ACLs | Workers grant nothing, and wait until the name has the same readers as at the active site | Importing the origin's: sites exchange only read ACLs, and workers have never granted a write. |
+
+The rule on readers has two directions. An additional reader would see the producers' records after a switch. A missing one was the surprise: the gateway refuses a topic
+of which a client may not describe every origin, so a prepared topic, or its copy, would have stopped running consumers at a healthy site.
+
+A leader that dies between a creation and its record leaves a topic that counts as the operator's. It then no longer follows, and too few partitions are reported.
+
+## What brokers cannot see
+
+A broker sees a gateway's address, and no certificate. Options for ACLs that name a host:
+
+| Option | Verdict |
+|---|---|
+| Evaluate them in the gateway | It does not know the principal, which the broker's principal builder derives. |
+| Refuse only the ACLs that admit the gateway's address, and denials | The address that a broker sees is unknown behind address translation. |
+| Refuse only the topics and groups concerned | Every request would need the check, on a path that caches access per connection. Not built. |
+| **Refuse the site** | Chosen. One ACL can stop a whole route, so `check`, `switch` and each gateway's `/status` report it for standby sites too. |
+
+Gateways list the ACLs every 5 s, so a new one is passed for up to 6 s. Authorizers that keep their rules outside Kafka's ACLs are not covered.
+
+## Memory
+
+A length limit does not bound a parsed request: a topic name of one byte takes 3 bytes on the wire and over 1 KB in the request, its local form and the response.
+
+| Option | Verdict |
+|---|---|
+| Charge the length times the worst factor | 20,000 waiting JoinGroup requests of 1 KB would be charged gigabytes. |
+| **Count the fields and strings while parsing** (`MeteredReader`) | Chosen: 48 bytes per field, 512 per string. These are estimates, not measurements. A request below 4 KiB is free, so heartbeats never wait. |
+
+A request that finds no budget is parsed again later, so that only its frame is held. Frames below 64 KiB are not charged, and are bounded only by the connection limit.
+An authenticated client can still delay others for the transfer timeout by not reading large responses.
+
+Unauthenticated connections beyond their limit evict the oldest one, if that is 2 s old. Refusing the newest would let idle sockets keep all logins out; always evicting
+would let the burst after a switch evict itself.
+
+## What went wrong
+
+- A producer's first request after SASL could not exceed 512 KiB. The gateway learned of the login only from the first other request, whose frame it refused by the limit for
+  unauthenticated clients. The test had used 200 KB. A large frame now makes the gateway ask the broker first.
+- For an API that ApiVersions does not list, clients report only that the broker lacks it. The administration APIs whose responses have a message are now listed, and refused with one.
+- A producer that named a copy waited 60 s for the topic to appear. It now gets `INVALID_TOPIC_EXCEPTION`.
+
+## Gateway clients in `chaos`
+
+Their faults are no `FaultKind`, and have their own random numbers, because another kind would have changed what every existing seed injects.
+A pause is measured per group and partition, and only a record that is new to the group ends it; otherwise one member, or a replay, would hide the others' stall.
