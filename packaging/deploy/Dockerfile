@@ -5,6 +5,6 @@ COPY lib /opt/sitemirror/lib
 COPY bin /opt/sitemirror/bin
 ENV PATH=/opt/sitemirror/bin:$PATH
 USER 10001:10001
-EXPOSE 7400 7401
+EXPOSE 7400 7401 7402
 ENTRYPOINT ["sitemirror"]
 CMD ["--help"]

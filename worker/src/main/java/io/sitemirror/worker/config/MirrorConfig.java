@@ -50,7 +50,7 @@ public record MirrorConfig(
         @Setting(description = "[Migration from MirrorMaker 2](migration.md).", defaultValue = "{}")
         MigrationConfig migration,
 
-        @Setting(description = "The routes of gateways by name.", defaultValue = "{}")
+        @Setting(description = "The routes of [gateways](gateway.md) by name.", defaultValue = "{}")
         Map<String, RouteConfig> routes) {
     private static final int MAX_SITES = 32;
 
