@@ -223,8 +223,13 @@ final class Worker {
                 mirror.checkpoints().getStatus(),
                 transport.getTraffic(),
                 mirror.source().getUnsent());
-        MissingCopyTracker missingCopies =
-                new MissingCopyTracker(site, membership, config, shared.catalog(), shared.topics()::getExports);
+        MissingCopyTracker missingCopies = new MissingCopyTracker(
+                site,
+                membership,
+                config,
+                shared.catalog(),
+                shared.topics()::getExports,
+                shared.topics()::getRelayedExports);
         ProgressLog progress = ProgressLog.start(
                 site,
                 shared.logClients(),

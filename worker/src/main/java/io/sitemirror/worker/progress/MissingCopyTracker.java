@@ -27,13 +27,16 @@ public final class MissingCopyTracker {
     private final ObservableValue<MirrorConfig> config;
     private final ObservableValue<TopicCatalog> catalog;
     private final Supplier<Map<String, SiteExports>> exports;
+    private final Supplier<Map<String, SiteExports>> relayedExports;
 
     public MissingCopyTracker(
             String site,
             Membership membership,
             ObservableValue<MirrorConfig> config,
             ObservableValue<TopicCatalog> catalog,
-            Supplier<Map<String, SiteExports>> exports) {
+            Supplier<Map<String, SiteExports>> exports,
+            Supplier<Map<String, SiteExports>> relayedExports) {
+        this.relayedExports = relayedExports;
         this.site = site;
         this.membership = membership;
         this.config = config;
@@ -90,7 +93,14 @@ public final class MissingCopyTracker {
 
         FlowStatus adjustFlow(FlowStatus flow, WorkerSample sample) {
             long nowMs = sample.uptimeMs();
-            SiteExports siteExports = exports.get().get(flow.origin());
+            // The lag of this worker's partitions includes the time for which the peer has not reached the origin.
+            SiteExports relayed = flow.partitionCount() > 0 && !sample.isConnectedTo(flow.origin())
+                    ? relayedExports.get().get(flow.origin())
+                    : null;
+            SiteExports siteExports = relayed != null ? relayed : exports.get().get(flow.origin());
+            if (relayed != null) {
+                exportsKnownMs = Math.max(exportsKnownMs, nowMs - flow.lagMs());
+            }
             Map<String, Long> sinceMsByTopic = new HashMap<>();
             int missingCount = 0;
             long lagMs = flow.lagMs();

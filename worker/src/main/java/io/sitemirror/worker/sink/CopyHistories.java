@@ -33,6 +33,7 @@ final class CopyHistories {
     private boolean headPending;
 
     private boolean blockReceived;
+    private boolean eventReceived;
 
     CopyHistories(SyncRecorder syncs, TopicPartition copy) {
         this.syncs = syncs;
@@ -42,6 +43,7 @@ final class CopyHistories {
     /** Returns the history that a new subscription at the origin carries. */
     OriginHistory startSubscription() {
         blockReceived = false;
+        eventReceived = false;
         return getHistory();
     }
 
@@ -51,12 +53,21 @@ final class CopyHistories {
         return history;
     }
 
-    void onBlockReceived() {
+    boolean hasReceivedBlock() {
+        return blockReceived;
+    }
+
+    /** Returns whether this is the subscription's first block, and the origin has not sent its history before it. */
+    boolean receiveBlock() {
+        boolean unidentified =
+                !blockReceived && !eventReceived && !history.chain().isEmpty();
         blockReceived = true;
+        return unidentified;
     }
 
     /** Stores the origin's entries at once, so that they order positions while the stream waits. */
     Event addEntries(List<HistoryEntry> entries, long headId) {
+        eventReceived = true;
         history = history.addEntries(entries, headId);
         syncs.storeHistory(copy, history);
         return new Event(history, blockReceived);
@@ -73,15 +84,19 @@ final class CopyHistories {
         }
     }
 
-    /** Records that the chain of {@code historyId} has the peer's records that follow {@code position}. */
-    void applyPeerId(long historyId, OriginPosition position, PartitionRecorder recorder) {
+    /** Records that the chain of {@code historyId} has the records that follow {@code position}. */
+    void applyStreamId(long historyId, OriginPosition position, PartitionRecorder recorder) {
         headPending = false;
-        // Without the peer's ID, its later leader epochs may be those of another history than the segment's.
-        recorder.recordHistoryId(
-                historyId != HistoryEntry.NO_ID
-                        ? historyId
-                        : history.identifyPosition(recorder.getHistoryId(), position)
-                                .historyId());
+        long id = historyId;
+        if (id == HistoryEntry.NO_ID) {
+            // The stream's later leader epochs may be those of another history than the segment's.
+            for (HistoryEntry entry : history.listChain(recorder.getHistoryId())) {
+                id = entry.startOffset() < position.offset() || entry.leaderEpoch() == position.leaderEpoch()
+                        ? entry.id()
+                        : id;
+            }
+        }
+        recorder.recordHistoryId(id);
     }
 
     /** Returns a divergence if the chain of {@code event} lacks the copy's end, {@code position}. */

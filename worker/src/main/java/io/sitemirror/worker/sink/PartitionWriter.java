@@ -375,8 +375,7 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
                                 queue.getKnownHistory(),
                                 queue.hasCaughtUp() ? queue.getCaughtUpNanos() : Long.MIN_VALUE,
                                 upstreams.waitsForDisconnectedPeer() ? null : queue.findQueuedEnd(),
-                                isActive()
-                                        && !queue.isSubscribedToPeer()
+                                queue.isAcceptedByOrigin()
                                         && !isBlocked()
                                         && context.peers()
                                                 .isConnected(queue.getOrigin().site())));

@@ -97,11 +97,6 @@ final class PeerSearch {
         return attempt != null;
     }
 
-    /** See {@link CopySubscription#getUnavailableNanos}. */
-    long getUnavailableNanos() {
-        return attempt == null ? 0 : attempt.subscription.getUnavailableNanos();
-    }
-
     void cancel() {
         if (attempt != null) {
             attempt.subscription.cancel();

@@ -45,7 +45,8 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
 
     private record HistoryHead(CopyHistories.Event event) implements Entry {}
 
-    private record PeerHistoryId(long historyId) implements Entry {}
+    /** The ID of the next blocks according to a peer, or {@link HistoryEntry#NO_ID} if their server has sent none. */
+    private record StreamHistoryId(long historyId) implements Entry {}
 
     /**
      * A point at which the origin may lack records that a peer holds.
@@ -166,7 +167,10 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
             positionTimestampMs = block.records().get(0).timestamp();
         }
         size += block.size();
-        histories.onBlockReceived();
+        if (histories.receiveBlock() && !servedByPeer) {
+            clock.beforeEntryAdded(entries.size());
+            entries.add(new StreamHistoryId(HistoryEntry.NO_ID));
+        }
         if (servedByPeer) {
             originEnd.raiseKnownOffset(block.endOffset());
         } else {
@@ -310,7 +314,7 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
      */
     void addPeerHistory(OriginHistory history, long segmentHistoryId, @Nullable OriginPosition lossEnd) {
         histories.addPeerEntries(history);
-        addEntry(new PeerHistoryId(segmentHistoryId));
+        addEntry(new StreamHistoryId(segmentHistoryId));
         if (lossEnd != null && isSubscribedToPeer()) {
             addEntry(new Discontinuity(lossEnd, true, null));
         }
@@ -323,6 +327,13 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
     /** See {@link MissedTombstoneDetector#mayMissTombstones}. */
     boolean mayMissTombstones() {
         return tombstones.mayMissTombstones(this);
+    }
+
+    /** Returns whether the origin has accepted the position of the current subscription. */
+    boolean isAcceptedByOrigin() {
+        return subscription != null
+                && !servedByPeer
+                && (histories.hasReceivedBlock() || clock.hasSubscriptionCaughtUp());
     }
 
     boolean isSubscribedToPeer() {
@@ -342,8 +353,9 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
         OriginPosition end = null;
         for (Entry entry : entries) {
             if (entry instanceof Discontinuity next
-                    && position != null
-                    && next.position().topicId().equals((end == null ? position : end).topicId())) {
+                    && (next.position().offset() > 0
+                            || (position != null
+                                    && next.position().topicId().equals((end == null ? position : end).topicId())))) {
                 break;
             }
             end = entry instanceof Records records ? records.block().nextPosition() : end;
@@ -427,8 +439,8 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
                     unresolvedDivergence = divergence;
                     return false;
                 }
-            } else if (entry instanceof PeerHistoryId peerId) {
-                histories.applyPeerId(peerId.historyId(), Objects.requireNonNull(position), recorder);
+            } else if (entry instanceof StreamHistoryId streamId) {
+                histories.applyStreamId(streamId.historyId(), Objects.requireNonNull(position), recorder);
             } else if (entry instanceof Discontinuity discontinuity) {
                 OriginPosition start = discontinuity.position();
                 if (position != null && !position.topicId().equals(start.topicId())) {

@@ -202,7 +202,7 @@ final class UpstreamSelector implements PeerSearch.Listener {
 
     /** Leaves a relay that does not serve, and the origin once the relay may serve again. */
     private void updateRelay() {
-        long unavailableNanos = search != null ? search.getUnavailableNanos() : 0;
+        long unavailableNanos = search != null ? context.scheduler().getNanoTime() - searchNanos : 0;
         if (stream != null && queue.isSubscribedToPeer()) {
             unavailableNanos = stream.getUnavailableNanos();
         }

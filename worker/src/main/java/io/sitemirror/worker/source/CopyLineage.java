@@ -91,6 +91,15 @@ final class CopyLineage {
                 && target.history().findEntry(identifyEnd(index).historyId()) != null;
     }
 
+    /** Returns whether the origin's chain, as the target knows it, has the segment's end. */
+    boolean isCurrent(int index) {
+        HistoryPosition end = identifyEnd(index);
+        return end.historyId() != NO_ID
+                && !isOffChain(index)
+                && end.toOriginPosition().equals(target.history().findRetainedEnd(end))
+                && end.historyId() != target.lastRecordHistoryId();
+    }
+
     private boolean isOffChain(int index) {
         long id = identifyEnd(index).historyId();
         return id != NO_ID && target.history().chain().stream().noneMatch(entry -> entry.id() == id);

@@ -12,7 +12,6 @@ import io.sitemirror.worker.feed.OriginState.Verdict;
 import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.worker.feed.TargetCopy;
 import io.sitemirror.worker.history.HistoryPosition;
-import io.sitemirror.worker.history.OriginHistory;
 import io.sitemirror.worker.offsetsync.map.OffsetMap;
 import io.sitemirror.worker.source.CopyScan.Finding;
 import io.sitemirror.worker.source.CopyScan.Hole;
@@ -60,6 +59,7 @@ final class CopyMatcher {
     private final OffsetMap map;
     private final CopyLineage lineage;
     private final boolean compacted;
+    private final boolean servedByOrigin;
     private final CopyRequest request;
     private final TargetCopy target;
     private final OriginState origin;
@@ -76,15 +76,16 @@ final class CopyMatcher {
 
     private boolean hasUnservedRecords;
 
-    CopyMatcher(OffsetMap map, OriginHistory history, boolean compacted, CopyRequest request) {
-        this.map = map;
+    CopyMatcher(CopyStates.State state, boolean compacted, CopyRequest request) {
+        map = state.map();
+        servedByOrigin = state.servedByOrigin();
         this.compacted = compacted;
         this.request = request;
         target = request.target();
         origin = request.origin();
         position = request.position();
         passedOffset = position.offset();
-        lineage = new CopyLineage(map, history, target);
+        lineage = new CopyLineage(map, state.history(), target);
         RecordFingerprint lastRecord = target.lastRecord();
         if (lastRecord == null) {
             followsPosition = true;
@@ -176,6 +177,12 @@ final class CopyMatcher {
         long passedEnd = lineage.findPassedEnd(index);
         HistoryPosition recordEnd = requireNonNull(target.getLastRecordEnd());
         if (!lineage.isComparable(index, recordEnd)) {
+            if (!target.segmentHasRecord()
+                    && origin.start() != null
+                    && getStart(index).offset() <= position.offset()
+                    && lineage.isCurrent(index)) {
+                return new Probe(Purpose.RECORDS, index, position);
+            }
             if (index > 0
                     && hasTopic(index - 1, position.topicId())
                     && lineage.hasPosition(index - 1, recordEnd)
@@ -191,6 +198,7 @@ final class CopyMatcher {
                     : null;
         }
         boolean follows = lineage.compareWithLastRecord(index) > 0
+                || lineage.isCurrent(index)
                 || (target.segmentHasRecord() && lineage.hasPosition(index, recordEnd));
         if (passedEnd >= map.getSegmentEnd(index).offset() || !(follows || isPositionLost())) {
             return null;
@@ -231,12 +239,7 @@ final class CopyMatcher {
             // The origin still has the target's last record, so the segment has not replaced that.
             return null;
         }
-        if (origin.verdict() == Verdict.DIVERGED && compacted && isLast(index) && !lineage.isLost(index)) {
-            // The target can get these records from the origin, and compaction may have kept this site from verifying
-            // their start.
 
-            return null;
-        }
         return new Probe(purpose, index, start);
     }
 
@@ -278,7 +281,11 @@ final class CopyMatcher {
                     || finding.next() == null
                     || finding.next().coordinates().leaderEpoch() == position.leaderEpoch()
                     || lineage.isLost(index);
-            return offerRecords(index, position, finding, origin.verdict() == Verdict.DIVERGED && followsLostEntry);
+            return offerRecords(
+                    index,
+                    position,
+                    finding,
+                    origin.verdict() == Verdict.DIVERGED && followsLostEntry && !lineage.isCurrent(index));
         }
         Probe fork = createForkProbe(index);
         if (fork != null && fork.position().offset() >= recordEnd.offset()) {
@@ -370,7 +377,7 @@ final class CopyMatcher {
             return null;
         }
         OriginPosition end = map.getSegmentEnd(index);
-        boolean continues = continuesPosition(start, next);
+        boolean continues = continuesPosition(index, start, next);
         OriginPosition from = continues ? position : start;
         long nextOffset = next == null ? end.offset() : next.coordinates().offset();
         Hole hole = nextOffset <= from.offset() ? Hole.NONE : finding.hole();
@@ -440,11 +447,14 @@ final class CopyMatcher {
     }
 
     /** Returns whether records from {@code start} on, which begin with {@code next}, extend the target's last segment. */
-    private boolean continuesPosition(OriginPosition start, @Nullable RecordFingerprint next) {
+    private boolean continuesPosition(int index, OriginPosition start, @Nullable RecordFingerprint next) {
         return hasStarted()
                 && start.topicId().equals(position.topicId())
                 && start.offset() >= getMinContinuationOffset()
-                && start.offset() <= passedOffset
+                && (start.offset() <= passedOffset
+                        || (!target.segmentHasRecord()
+                                && !isFirstOfTopic(index)
+                                && getStart(index).offset() == target.segmentStartOffset()))
                 && (next == null
                         ? start.offset() >= position.offset()
                                 || (!target.segmentHasRecord() && start.offset() == target.segmentStartOffset())
@@ -480,12 +490,16 @@ final class CopyMatcher {
                 || (passedByLoss && topicId.equals(position.topicId()) && endOffset <= position.offset());
     }
 
-    /** Returns whether the origin is known to lack a record of the segment at or after {@code offset}. */
+    /** Returns whether the origin lacks a record of the segment at or after {@code offset}, or has yet to confirm them after a loss. */
     private boolean holdsLostRecords(int index, long offset) {
         OriginPosition end = map.getSegmentEnd(index);
         return originLacks(end.topicId(), offset + 1)
                 || isReplacedBefore(index, end.offset() - 1)
-                || lineage.isLost(index);
+                || lineage.isLost(index)
+                || (origin.verdict() == Verdict.DIVERGED
+                        && isLast(index)
+                        && !servedByOrigin
+                        && !lineage.isCurrent(index));
     }
 
     /** Returns whether a later segment shows that the origin has lost the segment's records from {@code offset} on. */

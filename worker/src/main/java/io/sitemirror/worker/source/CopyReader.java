@@ -172,7 +172,7 @@ final class CopyReader implements LogCursor, LogListener {
             continueScan();
         } else if (matcher == null) {
             matchedState = newState;
-            matcher = new CopyMatcher(newState.map(), newState.history(), compacted, request);
+            matcher = new CopyMatcher(newState, compacted, request);
             startNextProbe();
         }
     }
@@ -189,9 +189,11 @@ final class CopyReader implements LogCursor, LogListener {
     private boolean mayBeLost(OriginPosition queuedEnd) {
         OriginState origin = request.origin();
         if (!queuedEnd.topicId().equals(request.position().topicId())) {
-            return origin.start() != null
-                    && !queuedEnd.topicId().equals(origin.start().topicId())
-                    && !queuedEnd.topicId().equals(origin.newTopicId());
+            OriginPosition start = origin.start();
+            return start != null
+                    && (queuedEnd.topicId().equals(start.topicId())
+                            ? start.offset() > 0
+                            : !queuedEnd.topicId().equals(origin.newTopicId()));
         }
         return queuedEnd.offset() > request.position().offset()
                 && (origin.successor() == null

@@ -47,6 +47,8 @@ class MissingCopyStatusTest {
     private final Map<ProgressKey, Long> storedTimes = new HashMap<>();
     private final Map<String, SiteExports> exports =
             new HashMap<>(Map.of("north", new SiteExports(Map.of("orders", ORDERS), Set.of(), false)));
+    private final Map<String, SiteExports> relayedExports = new HashMap<>();
+    private FlowStatus leaderFlow = CURRENT_FLOW;
     private int connectionCount = 1;
     private long nowMs;
 
@@ -128,6 +130,26 @@ class MissingCopyStatusTest {
         assertThat(leader.getStatusAfter(1_000).flows().get(0).lagMs()).isZero();
     }
 
+    @Test
+    void listOfAPeerIsAsRecentAsTheRecordsThatCrossIt() {
+        createCopy(8);
+        leaderFlow = new FlowStatus(
+                "north", 8, 8, 0, 0, 0, 0, 0, 300, false, Long.MAX_VALUE, new CatchUpStatus(0, 60_000, 0));
+        Leader leader = new Leader(1);
+        connectionCount = 0;
+        nowMs += 20_000;
+        assertThat(leader.createSample().flows().get(0).lagMs()).isEqualTo(20_000);
+
+        relayedExports.putAll(exports);
+        assertThat(leader.createSample().flows().get(0).lagMs()).isEqualTo(300);
+
+        OriginTopic added = new OriginTopic("north", "added", new Uuid(3, 3), 1, Map.of());
+        relayedExports.put("north", new SiteExports(Map.of("orders", ORDERS, "added", added), Set.of(), false));
+        leader.createSample();
+        nowMs += 20_000;
+        assertThat(leader.createSample().flows().get(0).lagMs()).isEqualTo(20_300);
+    }
+
     private void createCopy(int partitionCount) {
         RemoteTopic copy = new RemoteTopic(ORDERS, "north.orders", new Uuid(2, 2), partitionCount, 1_000, true);
         catalog.set(new TopicCatalog(true, Map.of(), Map.of(copy.name(), copy), Map.of()));
@@ -148,7 +170,8 @@ class MissingCopyStatusTest {
                     .set(Map.of(
                             "harbor",
                             new SiteAssignment("harbor", 1, workers, self, owners, Map.of("north", owners), owners)));
-            missingCopies = new MissingCopyTracker("harbor", membership, config, catalog, () -> exports);
+            missingCopies =
+                    new MissingCopyTracker("harbor", membership, config, catalog, () -> exports, () -> relayedExports);
             progress = new ProgressTracker(
                     "harbor",
                     membership,
@@ -176,7 +199,7 @@ class MissingCopyStatusTest {
             WorkerSample sample = progress.adjustSample(
                     missingCopies.adjustSample(new WorkerSample(
                             nowMs,
-                            List.of(CURRENT_FLOW),
+                            List.of(leaderFlow),
                             List.of(new CheckpointStatus("north", 1, 0, 0, 0, 300, true)),
                             List.of(new PeerTraffic("north", "topics", connectionCount, 0, 0)),
                             List.of())),

@@ -17,8 +17,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a leader learn the topics of an origin that it cannot reach from the copies at other sites. The lists use the
@@ -44,6 +46,7 @@ public final class RelayedTopics {
     private final ExportPublisher publisher;
     private final ExportSubscriptions peers;
     private volatile Set<String> unreachableOrigins = Set.of();
+    private volatile Set<String> connectedPeers = Set.of();
 
     /** Any thread may call the constructor. {@code origins} and {@code onChange} belong to {@code scheduler}. */
     public RelayedTopics(
@@ -72,13 +75,16 @@ public final class RelayedTopics {
                         && !copy.aclsMissing()
                         && !origin.site().equals(target)
                         && TopicNames.isCopiedTo(current, target, origin)) {
-                    topics.put(
-                            copy.name(),
-                            new OriginTopic(
-                                    site, copy.name(), origin.topicId(), origin.partitionCount(), origin.configs()));
+                    topics.put(copy.name(), renameToCopy(origin));
                 }
             }
-            return SiteExports.createTopicList(topics, localPolicy);
+            List<OriginTopic> uncopiedTopics = origins.getExports().values().stream()
+                    .flatMap(exports -> exports.getExpectedTopics().stream())
+                    .filter(origin -> !origin.site().equals(target) && TopicNames.isCopiedTo(current, target, origin))
+                    .map(this::renameToCopy)
+                    .filter(expected -> !expected.equals(topics.get(expected.name())))
+                    .toList();
+            return SiteExports.createTopicList(topics, uncopiedTopics, localPolicy);
         });
     }
 
@@ -89,19 +95,58 @@ public final class RelayedTopics {
         peers.getExports()
                 .forEach((peer, copies) -> copies.topics().forEach((name, copy) -> {
                     for (String originSite : originSites) {
-                        String prefix = OriginPartition.getRemoteTopicName(originSite, "");
-                        if (name.startsWith(prefix) && name.length() > prefix.length()) {
-                            OriginTopic origin = new OriginTopic(
-                                    originSite,
-                                    name.substring(prefix.length()),
-                                    copy.topicId(),
-                                    copy.partitionCount(),
-                                    copy.configs());
+                        OriginTopic origin = renameToOrigin(originSite, copy);
+                        if (origin != null) {
                             topics.add(new RelayedTopic(origin, peer, copies.aclPolicy() == AclPolicy.NO_AUTHORIZER));
                         }
                     }
                 }));
         return topics;
+    }
+
+    /**
+     * Returns the topics of each unreachable origin according to a peer that receives its whole list. That list is as
+     * recent as the peer's copies. Thread-safe.
+     */
+    public Map<String, SiteExports> getRelayedExports() {
+        Map<String, SiteExports> result = new HashMap<>();
+
+        if (config.get().flows() != null) {
+            return result;
+        }
+        peers.getExports().forEach((peer, copies) -> {
+            for (String originSite : connectedPeers.contains(peer) ? unreachableOrigins : Set.<String>of()) {
+                Map<String, OriginTopic> topics = new HashMap<>();
+                copies.getExpectedTopics().stream()
+                        .map(copy -> renameToOrigin(originSite, copy))
+                        .filter(Objects::nonNull)
+                        .forEach(topic -> topics.put(topic.name(), topic));
+                result.put(originSite, new SiteExports(topics, Set.of(), false));
+            }
+        });
+        return result;
+    }
+
+    private OriginTopic renameToCopy(OriginTopic origin) {
+        return new OriginTopic(
+                site,
+                OriginPartition.getRemoteTopicName(origin.site(), origin.name()),
+                origin.topicId(),
+                origin.partitionCount(),
+                origin.configs());
+    }
+
+    /** Returns null unless {@code copy} has the prefix of {@code originSite}. */
+    private static @Nullable OriginTopic renameToOrigin(String originSite, OriginTopic copy) {
+        String prefix = OriginPartition.getRemoteTopicName(originSite, "");
+        return copy.name().startsWith(prefix) && copy.name().length() > prefix.length()
+                ? new OriginTopic(
+                        originSite,
+                        copy.name().substring(prefix.length()),
+                        copy.topicId(),
+                        copy.partitionCount(),
+                        copy.configs())
+                : null;
     }
 
     /** Ends the subscriptions. {@code origins} must have ended its own. */
@@ -124,5 +169,6 @@ public final class RelayedTopics {
                 .keySet()
                 .removeIf(peer -> exports.getOrDefault(peer, SiteExports.EMPTY).aclPolicy() == AclPolicy.UNKNOWN);
         peers.setLeaders(otherSites.isEmpty() ? Map.of() : connectedLeaders);
+        connectedPeers = peers.getConnectedLeaders().keySet();
     }
 }

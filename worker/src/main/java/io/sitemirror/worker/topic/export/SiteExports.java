@@ -64,9 +64,10 @@ public record SiteExports(
     }
 
     /** Returns a list that has no ACLs. */
-    static SiteExports createTopicList(Map<String, OriginTopic> topics, AclPolicy aclPolicy) {
+    static SiteExports createTopicList(
+            Map<String, OriginTopic> topics, List<OriginTopic> unexportedTopics, AclPolicy aclPolicy) {
         return new SiteExports(
-                topics, Set.of(), false, false, Map.of(), "", false, Set.of(), List.of(), List.of(), aclPolicy);
+                topics, Set.of(), false, false, Map.of(), "", false, Set.of(), List.of(), unexportedTopics, aclPolicy);
     }
 
     /** Returns all topics that a target should have, including the {@link #unexportedTopics}. */

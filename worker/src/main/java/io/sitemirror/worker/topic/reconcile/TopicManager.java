@@ -147,6 +147,11 @@ public final class TopicManager implements AutoCloseable {
         return subscriptions.getExports();
     }
 
+    /** See {@link RelayedTopics#getRelayedExports}. */
+    public Map<String, SiteExports> getRelayedExports() {
+        return relayedTopics.getRelayedExports();
+    }
+
     /** Returns null unless this worker is the leader of a configuration with routes, and has completed a cycle. Thread-safe. */
     public @Nullable LocalAcls getLocalAcls() {
         return localAcls;
