@@ -22,6 +22,7 @@ import io.sitemirror.worker.proto.GroupCommand;
 import io.sitemirror.worker.proto.GroupSummary;
 import io.sitemirror.worker.proto.PositionsRequest;
 import io.sitemirror.worker.proto.PositionsResponse;
+import io.sitemirror.worker.proto.SiteGroups;
 import io.sitemirror.worker.runtime.FaultHandler;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.topic.RemoteTopic;
@@ -30,6 +31,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,6 +58,7 @@ final class PositionsServer implements Requests.Handler {
 
     private static final Duration FORWARD_TIMEOUT = Duration.ofSeconds(4);
     private static final Duration MATCH_TIMEOUT = Duration.ofSeconds(2);
+    private static final int SLICE_GROUP_COUNT = 100;
     private static final String TOO_LARGE =
             "The report exceeds the message size limit; use a pattern that matches fewer groups.";
 
@@ -115,6 +118,8 @@ final class PositionsServer implements Requests.Handler {
                     : compareCopyEnds(peerSite, request.getCopyEndOrigin(), request.getCopyEndsList());
         }
         try {
+            // An invalid pattern is refused here, because a later slice could not report it.
+            GroupMatcher.compilePattern(request.getTopicPattern());
             return (request.getForwarded() ? inspectGroups(peerSite, request) : forwardRequest(request))
                     .thenApply(PositionsServer::encodeResponse);
         } catch (PatternSyntaxException e) {
@@ -188,17 +193,18 @@ final class PositionsServer implements Requests.Handler {
 
     private CompletableFuture<PositionsResponse> inspectGroups(String peerSite, PositionsRequest request) {
         List<CompletableFuture<String>> refusals = applyCommands(request);
-        if (request.hasGroup() && !refusals.isEmpty()) {
-            return refusals.get(0)
-                    .thenApply(refusal -> describeGroups(peerSite, request).toBuilder()
-                            .setError(refusal)
-                            .setCommandsStored(refusal.isEmpty())
-                            .build());
+        if (request.hasGroup()) {
+            CompletableFuture<String> result =
+                    refusals.isEmpty() ? CompletableFuture.completedFuture("") : refusals.get(0);
+            return result.thenApply(refusal -> describeGroup(peerSite, request)
+                    .setError(refusal)
+                    .setCommandsStored(!refusals.isEmpty() && refusal.isEmpty())
+                    .build());
         }
-        PositionsResponse response = describeGroups(peerSite, request);
+        CompletableFuture<PositionsResponse> response = describeGroups(peerSite, request);
         return peerSite.equals(site)
-                ? CompletableFuture.completedFuture(response)
-                : sourceInspector.inspectGroups(peerSite, response, this::listPositions);
+                ? response
+                : response.thenCompose(groups -> sourceInspector.inspectGroups(peerSite, groups, this::listPositions));
     }
 
     /** Returns the result of each shard of this worker that the commands of {@code request} concern. */
@@ -218,37 +224,61 @@ final class PositionsServer implements Requests.Handler {
     }
 
     private List<GroupSummary.Position> listPositions(String group) {
-        return describeGroups(
-                        site, PositionsRequest.newBuilder().setGroup(group).build())
-                .getGroupsList()
-                .stream()
+        return describeGroup(site, PositionsRequest.newBuilder().setGroup(group).build()).getGroupsList().stream()
                 .flatMap(summary -> summary.getPositionsList().stream())
                 .toList();
     }
 
-    private PositionsResponse describeGroups(String peerSite, PositionsRequest request) {
+    private PositionsResponse.Builder describeGroup(String peerSite, PositionsRequest request) {
+        PositionsResponse.Builder response = PositionsResponse.newBuilder();
+        ShardEngine.GroupQuery query =
+                new ShardEngine.GroupQuery(peerSite, request, request.getGroup()::equals, catalog.get());
+        mirror.getRunningShards().forEach(shard -> describeShard(shard, query, response));
+        return response;
+    }
+
+    private CompletableFuture<PositionsResponse> describeGroups(String peerSite, PositionsRequest request) {
         GroupPage page = GroupPage.of(request);
         Supplier<List<String>> names = () -> mirror.getRunningShards().stream()
                 .flatMap(shard -> shard.engine.getGroupNames().stream())
                 .filter(page::contains)
                 .toList();
-        Predicate<String> selector = request.hasGroup()
-                ? request.getGroup()::equals
-                : matcher.selectGroups(request.getGroupPattern(), names);
+        Predicate<String> selector = matcher.selectGroups(request.getGroupPattern(), names);
         int requiredPageCount = page.findRequiredCount(
                 () -> names.get().stream().filter(selector).count());
         PositionsResponse.Builder response = PositionsResponse.newBuilder()
                 .addAllRequiredPageCounts(requiredPageCount == 0 ? List.of() : List.of(requiredPageCount));
-        ShardEngine.GroupQuery query = new ShardEngine.GroupQuery(
-                peerSite,
-                request,
-                group -> requiredPageCount == 0 && page.contains(group) && selector.test(group),
-                catalog.get());
-        for (PositionShard shard : mirror.getRunningShards()) {
-            response.addShards(shard.id.index());
-            shard.engine.describeGroups(query, response);
+        return describeShards(
+                List.copyOf(mirror.getRunningShards()).iterator(),
+                new ShardEngine.GroupQuery(
+                        peerSite,
+                        request,
+                        group -> requiredPageCount == 0 && page.contains(group) && selector.test(group),
+                        catalog.get()),
+                response);
+    }
+
+    /** Lets the thread translate positions between the slices. A shard that stops meanwhile leaves the site incomplete. */
+    private CompletableFuture<PositionsResponse> describeShards(
+            Iterator<PositionShard> shards, ShardEngine.GroupQuery query, PositionsResponse.Builder response) {
+        int endCount = response.getGroupsCount() + SLICE_GROUP_COUNT;
+        List<PositionShard> runningShards = mirror.getRunningShards();
+        while (shards.hasNext() && response.getGroupsCount() < endCount) {
+            PositionShard shard = shards.next();
+            if (runningShards.contains(shard)) {
+                describeShard(shard, query, response);
+            }
         }
-        return response.build();
+        return shards.hasNext()
+                ? CompletableFuture.completedFuture(response)
+                        .thenComposeAsync(unused -> describeShards(shards, query, response), context.scheduler())
+                : CompletableFuture.completedFuture(response.build());
+    }
+
+    private static void describeShard(
+            PositionShard shard, ShardEngine.GroupQuery query, PositionsResponse.Builder response) {
+        response.addShards(shard.id.index());
+        shard.engine.describeGroups(query, response);
     }
 
     private CompletableFuture<PositionsResponse> forwardRequest(PositionsRequest request) {
@@ -361,7 +391,7 @@ final class PositionsServer implements Requests.Handler {
                         : forwarded.clearResolveGroups().clearCommands())
                 .build()
                 .toByteArray();
-        List<WorkerInfo> owners = mirror.getOwners(name);
+        List<WorkerInfo> owners = request.getOmittedSitesList().contains(name) ? List.of() : mirror.getOwners(name);
         return mergeResponses(owners.stream()
                         .map(WorkerInfo::address)
                         .distinct()
@@ -376,6 +406,8 @@ final class PositionsServer implements Requests.Handler {
         return PositionsResponse.newBuilder()
                 .addSites(name)
                 .addAllCompleteSites(complete ? List.of(name) : List.of())
+                .addAllCoveredGroups(
+                        complete || shardCount == 0 ? List.of() : findCoveredGroups(name, merged, shardCount, request))
                 .setError(merged.getError())
                 .setCommandsStored(merged.getCommandsStored())
                 .addAllRequiredPageCounts(merged.getRequiredPageCountsList())
@@ -387,6 +419,21 @@ final class PositionsServer implements Requests.Handler {
                         .filter(group -> group.getSite().equals(name))
                         .toList())
                 .build();
+    }
+
+    /** The start gates of several groups share a request, so a shard without a worker must affect only its own. */
+    private static List<SiteGroups> findCoveredGroups(
+            String name, PositionsResponse merged, int shardCount, PositionsRequest request) {
+        List<String> groups = GroupMatcher.listNamedGroups(request.getGroupPattern()).stream()
+                .filter(group -> request.hasGroupPattern()
+                        && merged.getShardsList().contains(ClampedPosition.getGroupPartition(group, shardCount)))
+                .toList();
+        return groups.isEmpty()
+                ? List.of()
+                : List.of(SiteGroups.newBuilder()
+                        .setSite(name)
+                        .addAllGroups(groups)
+                        .build());
     }
 
     /** Returns whether {@code shards} hold every group that {@code request} can select. */

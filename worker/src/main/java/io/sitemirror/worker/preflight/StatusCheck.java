@@ -21,6 +21,7 @@ public final class StatusCheck {
             "position_rewind_ambiguous",
             "position_rewind_overridden",
             "position_rewound",
+            "position_overtaken",
             "position_withheld",
             "share_group_not_mirrored");
 

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.ClampedPosition;
 import io.sitemirror.worker.kafka.group.GroupRecord;
+import io.sitemirror.worker.position.query.FailoverReport;
+import io.sitemirror.worker.position.query.MoveRequest;
 import io.sitemirror.worker.position.session.ShardId;
 import io.sitemirror.worker.testing.SimulatedBrokers;
 import io.sitemirror.worker.testing.SimulatedLog;
@@ -216,7 +218,7 @@ class CommitIsolationTest extends CommitScenario {
     }
 
     @Test
-    void escapedGroupIdIsReadyWhileAnotherShardCannotStartButAPatternIsNot() {
+    void escapedGroupIdIsReadyWhileAnotherShardCannotStartButAPatternIsNot() throws Exception {
         east.stopSite();
         east.addShard();
         east.restoreWorkers();
@@ -239,6 +241,15 @@ class CommitIsolationTest extends CommitScenario {
                 .filteredOn(pattern ->
                         new SimulatedCommands(mesh, report -> {}).runFailover(east, pattern, Duration.ofSeconds(3)))
                 .isEqualTo(escapedIds);
+        MoveRequest gates =
+                SimulatedCommands.createRequest(MoveRequest.Mode.START_GATE, GROUP + "|" + otherGroup, null);
+        assertThat(new SimulatedCommands(mesh, report -> {})
+                        .createClient(east)
+                        .planFailover(gates)
+                        .groups())
+                .as("states of two start gates that share a query")
+                .map(FailoverReport.Group::state)
+                .containsExactly(FailoverReport.State.CHECKPOINT_PENDING, FailoverReport.State.READY);
     }
 
     private static List<String> recordMarkerIds(SimulatedSite site) {

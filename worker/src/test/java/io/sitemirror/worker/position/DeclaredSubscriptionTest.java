@@ -82,6 +82,14 @@ class DeclaredSubscriptionTest extends CommitScenario {
         assertThat(moveGroup(READER, "order").state()).isEqualTo(State.NO_POSITION);
     }
 
+    @Test
+    void declaredTopicThatTheSourceDoesNotMirrorIsNoSuccess() {
+        setExcludedTopics("salaries");
+        runMembers(List.of("orders", "east.orders", "harbor.orders"));
+
+        assertThat(moveGroup(READER, "orders|salaries").state()).isEqualTo(State.PARTLY_MIRRORED);
+    }
+
     /** The consumer has assigned all three origins, and has committed only North's. */
     @Test
     void idleOriginsOfAnAssignGroupHaveOffsetsBeforeTheAnswer() throws Exception {

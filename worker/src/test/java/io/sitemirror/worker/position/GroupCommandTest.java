@@ -106,6 +106,23 @@ class GroupCommandTest extends CommitScenario {
     }
 
     @Test
+    void trialWithTheProductionIdIsReportedAndAnOwnerKeepsItsOffset() {
+        north.joinGroup(GROUP, ORIGINS);
+        commitAndWait(north, 101);
+        runConsumer(east, ORIGIN, 900);
+        commitAndWait(north, 102);
+        assertThat(north.getProblemKinds()).containsExactly("position_overtaken");
+
+        configureGroups("owners: [{pattern: billing, site: north}]");
+        mesh.advanceSeconds(1);
+        north.leaveGroup(GROUP);
+        mesh.advanceSeconds(10);
+
+        assertThat(north.fetchPosition(GROUP, ORIGIN)).isEqualTo(102);
+        assertThat(north.getProblemKinds()).isEmpty();
+    }
+
+    @Test
     void mirroredGroupCannotBecomeARehearsal() {
         assertThatIOException()
                 .isThrownBy(() -> createClient(east).markRehearsal(GROUP))

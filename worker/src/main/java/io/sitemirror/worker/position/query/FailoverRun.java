@@ -66,11 +66,13 @@ public final class FailoverRun {
 
     /**
      * Returns whether the request must be repeated once before its response is applied. A query starts the offset lookups
-     * that it needs, and the first one gets log starts that were cached before the command began.
+     * that it needs, and the first one gets log starts that were cached before the command began. A {@link PagedQuery} of several
+     * pages has done that itself.
      */
     public boolean needsSecondQuery(PositionsResponse response) {
-        return response.getGroupsList().stream()
-                .anyMatch(summary -> answeredSites.isEmpty() || summary.getLookupPending());
+        return response.getRequiredPageCountsCount() == 0
+                && response.getGroupsList().stream()
+                        .anyMatch(summary -> answeredSites.isEmpty() || summary.getLookupPending());
     }
 
     /** Returns whether {@code response} has transactional checkpoints, whose assessment needs {@link #setLags}. */
@@ -95,11 +97,16 @@ public final class FailoverRun {
         recordSentCommands();
         Map<String, List<GroupSummary>> summaries = response.getGroupsList().stream()
                 .collect(Collectors.groupingBy(GroupSummary::getGroup, TreeMap::new, Collectors.toList()));
+        if (!sites.isReachable(target)) {
+            GroupMatcher.listNamedGroups(request.groupPattern()).stream()
+                    .filter(group -> !sites.selectGroup(group).isReachable(target))
+                    .forEach(group -> summaries.putIfAbsent(group, List.of()));
+        }
         boolean hasNewTopics = addSeededTopics(response);
         List<FailoverReport.Group> groups = new ArrayList<>();
         summaries.forEach((group, ofGroup) -> {
-            MoveAssessor assessor =
-                    new MoveAssessor(sites, group, ofGroup, changesByGroup.getOrDefault(group, Set.of()), lagsMs);
+            MoveAssessor assessor = new MoveAssessor(
+                    sites.selectGroup(group), group, ofGroup, changesByGroup.getOrDefault(group, Set.of()), lagsMs);
             groups.add(assessor.assessMove(request.acceptedStates()));
             planCommands(group, assessor, request.mode().isMove() || summaries.size() <= MAX_GATE_GROUP_COUNT);
         });
@@ -161,7 +168,10 @@ public final class FailoverRun {
                 && !sites.listUnreachableSources().isEmpty()) {
             unknownGroupsSeeded = true;
             GroupMatcher.listNamedGroups(request.groupPattern()).stream()
-                    .filter(group -> !knownGroups.contains(group))
+                    .filter(group -> !knownGroups.contains(group)
+                            && !sites.selectGroup(group)
+                                    .listUnreachableSources()
+                                    .isEmpty())
                     .limit(MAX_GATE_GROUP_COUNT)
                     .forEach(group -> addCommand(group, GroupCommand.Kind.SEED));
         }

@@ -36,7 +36,7 @@ public record GroupCommandClient(PositionsClient client, Duration timeout) {
             PositionsResponse response = queryAllSites(group);
             return Stream.concat(
                             response.getGroupsList().stream()
-                                    .filter(GroupSummary::getActive)
+                                    .filter(summary -> summary.getActive() || summary.getFailed())
                                     .map(summary -> "It has members or recent commits at " + summary.getSite() + "."),
                             listUnreachableSites(response).stream()
                                     .filter(unused -> !allowsUnreachable)

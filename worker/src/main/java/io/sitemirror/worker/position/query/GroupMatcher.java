@@ -52,7 +52,7 @@ public final class GroupMatcher {
     }
 
     /** Returns the IDs that {@code expression} names. Users rarely escape the dots of an ID, so those count as literal. */
-    static Set<String> listNamedGroups(String expression) {
+    public static Set<String> listNamedGroups(String expression) {
         return parseGroupIds(expression)
                 .or(() -> parseGroupIds(expression.replace(".", "[.]")))
                 .orElse(Set.of());

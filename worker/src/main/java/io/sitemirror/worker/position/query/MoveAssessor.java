@@ -102,7 +102,11 @@ final class MoveAssessor {
      */
     FailoverReport.Group assessMove(Set<State> acceptedStates) {
         boolean withoutPosition = !hasPositions() || local.getWithoutPosition();
-        if (local.getShareGroup() || hasRemote(GroupSummary::getShareGroup)) {
+        if (!sites.isReachable(sites.target)
+                || local.getFailed()
+                || others.stream().anyMatch(GroupSummary::getFailed)) {
+            addFinding(true, Cause.NOT_DESCRIBED);
+        } else if (local.getShareGroup() || hasRemote(GroupSummary::getShareGroup)) {
             addFinding(true, Cause.SHARE_GROUP);
         } else if (local.getConflictSitesCount() > 0) {
             // A conflict has no translation to wait for.

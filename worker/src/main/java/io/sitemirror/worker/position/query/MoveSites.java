@@ -3,10 +3,12 @@ package io.sitemirror.worker.position.query;
 import io.sitemirror.worker.proto.CopyReaders;
 import io.sitemirror.worker.proto.GroupSummary;
 import io.sitemirror.worker.proto.PositionsResponse;
+import io.sitemirror.worker.proto.SiteGroups;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The role of each site in a move, and how it has answered one query. */
@@ -19,6 +21,7 @@ final class MoveSites {
     /** The group may have moved to a site since that became unreachable, so every site counts unless one is named. */
     final List<String> sources;
 
+    private final PositionsResponse response;
     private final List<String> allSites;
     private final Set<String> completeSites;
     private final Set<String> answeredSites;
@@ -41,6 +44,7 @@ final class MoveSites {
             Set<String> answeredSites,
             long queryMs,
             long elapsedMs) {
+        this.response = response;
         this.target = target;
         this.answeredSites = answeredSites;
         this.queryMs = queryMs;
@@ -55,6 +59,33 @@ final class MoveSites {
                 .collect(Collectors.groupingBy(
                         CopyReaders::getSite,
                         Collectors.flatMapping(readers -> readers.getGroupsList().stream(), Collectors.toSet())));
+    }
+
+    private MoveSites(MoveSites other, Set<String> completeSites) {
+        this.completeSites = completeSites;
+        response = other.response;
+        target = other.target;
+        sources = other.sources;
+        allSites = other.allSites;
+        answeredSites = other.answeredSites;
+        copyReaders = other.copyReaders;
+        queryMs = other.queryMs;
+        elapsedMs = other.elapsedMs;
+    }
+
+    /** Returns these sites, with those as reachable that have answered for {@code group} but not for all groups. */
+    MoveSites selectGroup(String group) {
+        return response.getCoveredGroupsCount() == 0
+                ? this
+                : new MoveSites(
+                        this,
+                        Stream.concat(
+                                        completeSites.stream(),
+                                        response.getCoveredGroupsList().stream()
+                                                .filter(covered ->
+                                                        covered.getGroupsList().contains(group))
+                                                .map(SiteGroups::getSite))
+                                .collect(Collectors.toSet()));
     }
 
     boolean isConfigured(String site) {

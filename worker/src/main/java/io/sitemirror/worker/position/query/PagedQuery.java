@@ -1,10 +1,14 @@
 package io.sitemirror.worker.position.query;
 
 import io.sitemirror.worker.proto.CopyReaders;
+import io.sitemirror.worker.proto.GroupSummary;
 import io.sitemirror.worker.proto.PositionsRequest;
 import io.sitemirror.worker.proto.PositionsResponse;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 
 /** Sends a request for a pattern of groups in as many {@link GroupPage}s as the workers require, and merges the responses. */
 final class PagedQuery {
@@ -19,30 +23,57 @@ final class PagedQuery {
 
     private PagedQuery() {}
 
-    /** Returns a response in which a site is complete only if it has answered every page. */
-    static PositionsResponse queryPages(PositionsRequest request, Sender sender)
+    /**
+     * Returns a response in which a site is complete only if it has answered every page. If there are several, it has their
+     * count, and each page reflects the lookups that the query has started.
+     */
+    static PositionsResponse queryPages(PositionsRequest request, Sender sender, PollingClock clock)
             throws IOException, InterruptedException {
-        PositionsResponse.Builder merged = PositionsResponse.newBuilder();
-        GroupPage page = new GroupPage(0, 1);
-        while (page.index() < page.count()) {
-            PositionsResponse response = sender.sendRequest(selectPage(request, page));
+        List<PositionsResponse> responses = new ArrayList<>();
+        Set<String> omittedSites = new TreeSet<>();
+        int pageCount = 1;
+        while (responses.size() < pageCount) {
+            PositionsResponse response =
+                    sender.sendRequest(selectPage(request, new GroupPage(responses.size(), pageCount), omittedSites));
             int requiredCount = response.getRequiredPageCountsList().stream().reduce(0, Math::max);
             if (response.getRequiredPageCountsCount() == 0) {
-                addPage(merged, response, page);
-                page = new GroupPage(page.index() + 1, page.count());
-            } else if (requiredCount > page.count() && requiredCount <= MAX_PAGE_COUNT) {
-                merged.clear();
-                page = new GroupPage(0, requiredCount);
+                responses.add(response);
+                omittedSites.addAll(listSilentSites(response));
+            } else if (requiredCount > pageCount && requiredCount <= MAX_PAGE_COUNT) {
+                responses.clear();
+                pageCount = requiredCount;
+                // The workers look up their log starts meanwhile.
+                clock.sleep(PositionsClient.MIN_POLL_INTERVAL_MS);
             } else {
                 throw new IOException("The report needs " + requiredCount + " pages, but the limit is " + MAX_PAGE_COUNT
                         + "; use a pattern that matches fewer groups.");
             }
         }
-        return merged.build();
+        PositionsResponse.Builder merged = PositionsResponse.newBuilder();
+        for (int index = 0; index < pageCount; index++) {
+            GroupPage page = new GroupPage(index, pageCount);
+            PositionsResponse response = responses.get(index);
+            if (pageCount > 1 && response.getGroupsList().stream().anyMatch(GroupSummary::getLookupPending)) {
+                PositionsResponse repeated = sender.sendRequest(selectPage(request, page, omittedSites));
+                response = repeated.getRequiredPageCountsCount() == 0 ? repeated : response;
+            }
+            addPage(merged, response, page);
+        }
+        return (pageCount > 1 ? merged.addRequiredPageCounts(pageCount) : merged).build();
     }
 
-    private static PositionsRequest selectPage(PositionsRequest request, GroupPage page) {
+    /** Each further page would wait for such a site until its timeout. */
+    private static List<String> listSilentSites(PositionsResponse response) {
+        return response.getSitesList().stream()
+                .filter(site -> !response.getCompleteSitesList().contains(site)
+                        && response.getGroupsList().stream()
+                                .noneMatch(summary -> summary.getSite().equals(site)))
+                .toList();
+    }
+
+    private static PositionsRequest selectPage(PositionsRequest request, GroupPage page, Set<String> omittedSites) {
         return request.toBuilder()
+                .addAllOmittedSites(omittedSites)
                 .setPageIndex(page.index())
                 .setPageCount(page.count())
                 .clearCommands()
@@ -59,6 +90,9 @@ final class PagedQuery {
                         page.index() == 0 || merged.getCompleteSitesList().contains(site))
                 .toList();
         merged.clearCompleteSites().addAllCompleteSites(completeSites);
+        if (page.count() == 1) {
+            merged.addAllCoveredGroups(response.getCoveredGroupsList());
+        }
         response.getSitesList().stream()
                 .filter(site -> !merged.getSitesList().contains(site))
                 .forEach(merged::addSites);

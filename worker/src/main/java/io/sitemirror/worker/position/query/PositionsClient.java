@@ -129,7 +129,7 @@ public final class PositionsClient {
     PositionsResponse sendRequest(PositionsRequest request) throws IOException, InterruptedException {
         return request.hasGroup()
                 ? sendUntilComplete(request)
-                : PagedQuery.queryPages(request, this::sendUntilComplete);
+                : PagedQuery.queryPages(request, this::sendUntilComplete, clock);
     }
 
     private PositionsResponse sendUntilComplete(PositionsRequest request) throws IOException, InterruptedException {
@@ -140,7 +140,10 @@ public final class PositionsClient {
             if (!response.getError().isEmpty()) {
                 throw new IOException(response.getError());
             }
-            if (response.getCompleteSitesList().contains(site)) {
+            if (response.getCompleteSitesList().contains(site)
+                    || (request.getPageCount() == 1
+                            && response.getCoveredGroupsList().stream()
+                                    .anyMatch(covered -> covered.getSite().equals(site)))) {
                 return response;
             }
             clock.sleep(MIN_POLL_INTERVAL_MS);

@@ -25,6 +25,9 @@ public record Verdict(List<Finding> findings) {
                 State.COPY_BEHIND,
                 "The target may lack what its transactions have written at %s. Wait until 'sitemirror status' shows no lag from there."),
         CHECKPOINT_PENDING(State.CHECKPOINT_PENDING, "Its last commits are not yet known to be translated. Wait."),
+        NOT_DESCRIBED(
+                State.CHECKPOINT_PENDING,
+                "No running worker has described it. Wait, or see 'sitemirror status' and the workers' logs."),
         SEEDS_DUE(
                 State.CHECKPOINT_PENDING,
                 "It has no offset in some partitions of the declared %s. 'sitemirror failover' and the start gate give those their log start."),

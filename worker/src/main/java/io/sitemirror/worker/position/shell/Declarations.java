@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds what groups are declared to read in one scope. It matches each pattern with the topics only once. */
 final class Declarations {
-    /** The sorted {@code localTopics} are the mirrored topics that {@code originNames} accepts. */
-    record Declaration(Predicate<String> originNames, List<String> localTopics) {}
+    /** The sorted {@code localTopics} are the mirrored topics that {@code originNames} accepts. With {@code hasExcludedTopic}, it also accepts one of this site that is not mirrored. */
+    record Declaration(Predicate<String> originNames, List<String> localTopics, boolean hasExcludedTopic) {}
 
     private final Map<GroupSubscription, Declaration> configured = new HashMap<>();
     private final MirrorScope scope;
@@ -41,6 +41,8 @@ final class Declarations {
                         .filter(entry -> originNames.test(entry.getValue().originName()))
                         .map(Map.Entry::getKey)
                         .sorted()
-                        .toList());
+                        .toList(),
+                scope.excludedTopics().stream()
+                        .anyMatch(name -> !name.startsWith("__") && !scope.isCopyName(name) && originNames.test(name)));
     }
 }

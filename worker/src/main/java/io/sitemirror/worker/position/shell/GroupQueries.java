@@ -7,6 +7,7 @@ import io.sitemirror.worker.position.core.Group;
 import io.sitemirror.worker.position.core.GroupEvent;
 import io.sitemirror.worker.position.core.OffsetPlanner;
 import io.sitemirror.worker.position.core.Position;
+import io.sitemirror.worker.proto.GroupSummary;
 import io.sitemirror.worker.proto.PositionsRequest;
 import io.sitemirror.worker.proto.PositionsResponse;
 import java.time.Duration;
@@ -18,9 +19,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Answers the queries of commands and of the refill gate for one running shard. */
 record GroupQueries(GroupTable table, PositionSummary summary, PartitionView view, ShardEngine.Context context) {
+    private static final Logger LOG = LoggerFactory.getLogger(GroupQueries.class);
+
     /** Exceeds the delay of a lookup. The end of a held copy does not change. */
     private static final long MAX_LOG_END_AGE_NANOS = Duration.ofSeconds(10).toNanos();
 
@@ -35,6 +40,10 @@ record GroupQueries(GroupTable table, PositionSummary summary, PartitionView vie
                 : table.groups.values().stream()
                         .filter(group -> query.selector().test(group.getName()))
                         .toList();
+        if (local && response.getRequiredPageCountsCount() > 0) {
+            // The pages that follow must not get log starts from before the command.
+            table.getPartitions().stream().filter(scope::includesPartition).forEach(getOffsets()::findLogStart);
+        }
         if (!local) {
             response.addCopyReadersBuilder()
                     .setSite(scope.site())
@@ -56,17 +65,17 @@ record GroupQueries(GroupTable table, PositionSummary summary, PartitionView vie
             if ((group.getPositionCount() == 0 && !group.isShareGroup()) || !(local || isVisibleTo(group, peerSite))) {
                 continue;
             }
-            GroupReading reading = new GroupReading(
-                    group,
-                    query.catalog(),
-                    view,
-                    getOffsets(),
-                    declarations.findDeclaration(group.getName()).orElse(null));
-            response.addGroups(
-                    local
-                            ? new TargetDescriber(reading, summary.inexactCommits)
-                                    .describeGroup(findAgesMs(group), request.hasGroup())
-                            : new SourceDescriber(reading, peerSite).describeGroup(request.getSeededTopicsList()));
+            try {
+                response.addGroups(describeGroup(group, query, declarations));
+            } catch (RuntimeException e) {
+                LOG.error("Cannot describe group {} to site {}", group.getName(), peerSite, e);
+                // A command of an earlier release takes a pending lookup for no success either.
+                response.addGroupsBuilder()
+                        .setSite(scope.site())
+                        .setGroup(group.getName())
+                        .setFailed(true)
+                        .setLookupPending(true);
+            }
         }
     }
 
@@ -104,6 +113,20 @@ record GroupQueries(GroupTable table, PositionSummary summary, PartitionView vie
                 : group.listTracked().stream().map(position -> position.partition.topic());
         return names.map(scope.topics()::get)
                 .anyMatch(topic -> topic != null && topic.targets().contains(target));
+    }
+
+    private GroupSummary describeGroup(TrackedGroup group, ShardEngine.GroupQuery query, Declarations declarations) {
+        GroupReading reading = new GroupReading(
+                group,
+                query.catalog(),
+                view,
+                getOffsets(),
+                declarations.findDeclaration(group.getName()).orElse(null));
+        return query.peerSite().equals(table.getScope().site())
+                ? new TargetDescriber(reading, summary.inexactCommits)
+                        .describeGroup(findAgesMs(group), query.request().hasGroup())
+                : new SourceDescriber(reading, query.peerSite())
+                        .describeGroup(query.request().getSeededTopicsList());
     }
 
     private OffsetTranslator getOffsets() {

@@ -1,8 +1,11 @@
 package io.sitemirror.worker.position.shell;
 
+import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.offsetsync.LocalPosition;
 import io.sitemirror.worker.position.core.Checkpoint;
+import io.sitemirror.worker.position.core.GroupSettings;
 import io.sitemirror.worker.position.core.LocalFacts;
+import io.sitemirror.worker.position.core.Overlap;
 import io.sitemirror.worker.position.core.Position;
 import io.sitemirror.worker.position.core.Selection;
 import io.sitemirror.worker.position.core.Translation;
@@ -30,6 +33,7 @@ final class PositionSummary {
     private static final String WITHHELD = Readiness.WITHHELD_GROUP_PROBLEM;
     private static final String OVERRIDDEN = "position_rewind_overridden";
     private static final String REWOUND = "position_rewound";
+    private static final String OVERTAKEN = "position_overtaken";
     private static final String LIMIT = "position_limit_exceeded";
     private static final String SHARE_GROUP = "share_group_not_mirrored";
 
@@ -62,6 +66,7 @@ final class PositionSummary {
     private final Map<String, Figures> sources = new HashMap<>();
     private final Map<String, Map<TrackedGroup, Integer>> problemGroups = new HashMap<>();
     private final Set<TrackedPosition> rewoundPositions = new HashSet<>();
+    private final Set<TrackedPosition> overtakenPositions = new HashSet<>();
     private final Set<TrackedPosition> withheldPositions = new HashSet<>();
     private final ProblemRegistry problems;
     private final ToLongFunction<String> translatedNanos;
@@ -104,6 +109,11 @@ final class PositionSummary {
                 ? List.of()
                 : content.listCheckpoints(selection.winners());
         inexactCommits.updatePosition(position, current);
+        setOvertaken(
+                position,
+                state == TranslationState.ACTIVE && content != null
+                        ? findOvertakingSite(position, content, current)
+                        : null);
         setRewound(position, content == null ? null : RewoundRanges.updateRewoundEnd(position, content, current));
         List<String> sites = selection != null && selection.isConflict() ? selection.participants() : List.of();
         if (sites.equals(position.conflictSites)) {
@@ -198,6 +208,40 @@ final class PositionSummary {
                 group,
                 group.findExceededLimit(),
                 "Delete unused groups, narrow the subscription, or list the group in groups.exclude.");
+    }
+
+    /** Returns a site whose run has ended ahead of the one that continues here, as a trial start does; or null. */
+    private static @Nullable String findOvertakingSite(
+            TrackedPosition tracked, Position position, List<Checkpoint> current) {
+        GroupSettings settings = tracked.group.getSettings();
+        Checkpoint own = position.findConvertedCheckpoint(settings.site());
+        Overlap overlap = position.overlap;
+        if (own == null
+                || overlap == null
+                || position.lastCommitTimeMs - overlap.remoteChangeMs() <= settings.activityTimeoutMs()) {
+            return null;
+        }
+        OriginPosition end = own.progress().position();
+        return current.stream()
+                .filter(other -> other.progress().position().topicId().equals(end.topicId())
+                        && other.progress().position().offset() > end.offset())
+                .map(Checkpoint::getSite)
+                .findFirst()
+                .orElse(null);
+    }
+
+    private void setOvertaken(TrackedPosition position, @Nullable String site) {
+        boolean wasOvertaken = site == null
+                ? !overtakenPositions.isEmpty() && overtakenPositions.remove(position)
+                : !overtakenPositions.add(position);
+        if (countProblem(OVERTAKEN, position.group, wasOvertaken, site != null)) {
+            problems.report(
+                    OVERTAKEN,
+                    position.group.getName(),
+                    "The group runs here, but has committed further in " + position.partition + " at " + site
+                            + ". If it stops before it has caught up, it continues from there.",
+                    "If that run was a trial, list this site in groups.owners before the group's next restart, and use `sitemirror rehearse` for trials.");
+        }
     }
 
     private void setRewound(TrackedPosition position, @Nullable String site) {

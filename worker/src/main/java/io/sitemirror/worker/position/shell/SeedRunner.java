@@ -135,7 +135,7 @@ final class SeedRunner implements CatalogView {
 
     @Override
     public Map<String, Long> getOutageStartsMs() {
-        return reachability.getOutageStartsMs();
+        return reachability.getStallStartsMs();
     }
 
     @Override

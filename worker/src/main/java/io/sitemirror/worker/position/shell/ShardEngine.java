@@ -234,6 +234,7 @@ public final class ShardEngine implements ShardReader.Target, StoredState, Excha
 
     @Override
     public void importRow(String sender, CheckpointDecoder.Row row) {
+        reachability.recordImport(sender);
         importer.importRow(sender, row);
     }
 

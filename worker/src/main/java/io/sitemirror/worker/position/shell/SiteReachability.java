@@ -1,6 +1,7 @@
 package io.sitemirror.worker.position.shell;
 
 import io.sitemirror.worker.runtime.Scheduler;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -16,6 +17,33 @@ final class SiteReachability {
     /** Another site has reported at {@code reportMs} that it has imported nothing from some site since {@code startMs}. */
     record PeerOutage(long startMs, long reportMs) {}
 
+    /** Exceeds the jitter of a time that stands still. */
+    private static final long MIN_ADVANCE_MS = 500;
+
+    /** How far the imports from one site have come, and when they last showed that they continue. */
+    private static final class ImportActivity {
+        long completeUntilMs = Long.MIN_VALUE;
+        long activeMs = Long.MIN_VALUE;
+        boolean rowsArrived;
+
+        /** Returns whether the imports, which are complete until {@code untilMs}, have stood still for the timeout. */
+        boolean isStalled(long untilMs, long nowMs) {
+            boolean advanced = untilMs > completeUntilMs + MIN_ADVANCE_MS;
+            if (advanced || rowsArrived) {
+                activeMs = completeUntilMs == Long.MIN_VALUE ? untilMs : nowMs;
+            }
+            completeUntilMs = advanced ? untilMs : completeUntilMs;
+            rowsArrived = false;
+            return nowMs - activeMs > OUTAGE_TIMEOUT_MS;
+        }
+    }
+
+    private final Map<String, ImportActivity> activities = new HashMap<>();
+    private final Map<String, ImportActivity> peerActivities = new HashMap<>();
+
+    /** The part of {@link #outageStartsMs} whose imports are not merely late. */
+    private final Map<String, Long> stallStartsMs = new TreeMap<>();
+
     private final Map<String, Long> outageStartsMs = new TreeMap<>();
     private final Map<String, PeerOutage> peerOutages = new TreeMap<>();
     private final ShardEngine.Context context;
@@ -27,22 +55,22 @@ final class SiteReachability {
         clock = context.session().getContext().scheduler();
     }
 
-    /** Returns whether the set of unreachable sites has changed. */
+    /** Returns whether the set of stalled sites has changed. */
     boolean updateSites(MirrorScope scope) {
         long nowMs = clock.getCurrentTimeMillis();
         peerOutages.values().removeIf(outage -> Math.abs(nowMs - outage.reportMs()) > PEER_REPORT_TIMEOUT_MS);
-        boolean changed = outageStartsMs.keySet().retainAll(scope.configuredSites());
+        outageStartsMs.keySet().retainAll(scope.configuredSites());
+        boolean changed = stallStartsMs.keySet().retainAll(scope.configuredSites());
         for (String site : scope.configuredSites()) {
             long receivedNanos =
                     Objects.requireNonNullElse(context.importProgress().getReceivedNanos(site), context.startNanos());
             long ageMs = TimeUnit.NANOSECONDS.toMillis(clock.getNanoTime() - receivedNanos);
             boolean unreachable = ageMs > OUTAGE_TIMEOUT_MS && !site.equals(scope.site());
-            changed |= unreachable != outageStartsMs.containsKey(site);
-            if (unreachable) {
-                outageStartsMs.putIfAbsent(site, nowMs - ageMs);
-            } else {
-                outageStartsMs.remove(site);
-            }
+            boolean stalled =
+                    getActivity(activities, site).isStalled(getMonotonicTimeMs() - ageMs, getMonotonicTimeMs())
+                            && unreachable;
+            updateStart(outageStartsMs, site, unreachable, nowMs - ageMs);
+            changed |= updateStart(stallStartsMs, site, stalled, nowMs - ageMs);
         }
         return changed;
     }
@@ -60,11 +88,23 @@ final class SiteReachability {
 
     /** Records the age of the oldest complete import at {@code site}, which is the maximum if that site lacks one. */
     void recordPeerAge(String site, long ageMs) {
-        if (ageMs > OUTAGE_TIMEOUT_MS) {
+        boolean stalled = ageMs == Long.MAX_VALUE
+                || getActivity(peerActivities, site).isStalled(getMonotonicTimeMs() - ageMs, getMonotonicTimeMs());
+        if (stalled && ageMs > OUTAGE_TIMEOUT_MS) {
             long nowMs = clock.getCurrentTimeMillis();
             PeerOutage previous = peerOutages.getOrDefault(site, new PeerOutage(nowMs, nowMs));
             peerOutages.put(site, new PeerOutage(ageMs == Long.MAX_VALUE ? previous.startMs() : nowMs - ageMs, nowMs));
         }
+    }
+
+    /** Records that a checkpoint has arrived from {@code sender}. */
+    void recordImport(String sender) {
+        getActivity(activities, sender).rowsArrived = true;
+    }
+
+    /** Returns the time of the last complete import from each site from which nothing new arrives. */
+    Map<String, Long> getStallStartsMs() {
+        return stallStartsMs;
     }
 
     /** See {@link LogView#isFirstImportExpected}. */
@@ -82,5 +122,18 @@ final class SiteReachability {
 
     Map<String, PeerOutage> getPeerOutages() {
         return peerOutages;
+    }
+
+    private long getMonotonicTimeMs() {
+        return TimeUnit.NANOSECONDS.toMillis(clock.getNanoTime());
+    }
+
+    private static ImportActivity getActivity(Map<String, ImportActivity> bySite, String site) {
+        return bySite.computeIfAbsent(site, unused -> new ImportActivity());
+    }
+
+    /** Returns whether the entry of {@code site} has appeared or disappeared. */
+    private static boolean updateStart(Map<String, Long> startsMs, String site, boolean present, long startMs) {
+        return present ? startsMs.putIfAbsent(site, startMs) == null : startsMs.remove(site) != null;
     }
 }

@@ -117,11 +117,19 @@ final class SourceDescriber {
 
     private void describeDeclaration() {
         Declarations.Declaration declaration = reading.declaration;
-        for (String topic : declaration == null ? List.<String>of() : declaration.localTopics()) {
+        if (declaration == null) {
+            return;
+        }
+        boolean hasUnmirroredTopic = declaration.hasExcludedTopic();
+        for (String topic : declaration.localTopics()) {
             String targetName = findTargetName(topic);
+            hasUnmirroredTopic |= targetName == null;
             if (targetName != null) {
                 summary.putDeclaredPartitionCounts(targetName, reading.getOriginPartitionCount(topic));
             }
+        }
+        if (hasUnmirroredTopic && !currentTopics.isEmpty()) {
+            summary.setPartlyMirrored(true);
         }
     }
 

@@ -7,6 +7,8 @@ import io.sitemirror.worker.proto.CopyReaders;
 import io.sitemirror.worker.proto.GroupSummary;
 import io.sitemirror.worker.proto.PositionsRequest;
 import io.sitemirror.worker.proto.PositionsResponse;
+import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -19,7 +21,7 @@ class PagedQueryTest {
 
     @Test
     void groupsOfAWorkerThatIgnoresPagesAreReportedOnce() throws Exception {
-        PositionsResponse merged = PagedQuery.queryPages(PositionsRequest.getDefaultInstance(), request -> {
+        PositionsResponse merged = queryPages(PositionsRequest.getDefaultInstance(), request -> {
             PositionsResponse.Builder response = PositionsResponse.newBuilder().addSites("north");
             GROUPS.forEach(group -> response.addGroupsBuilder().setGroup(group));
             response.addCopyReadersBuilder().setSite("north").addAllGroups(GROUPS);
@@ -36,7 +38,7 @@ class PagedQueryTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2})
     void siteThatMissesOnePageIsIncomplete(int missedIndex) throws Exception {
-        PositionsResponse merged = PagedQuery.queryPages(
+        PositionsResponse merged = queryPages(
                 PositionsRequest.getDefaultInstance(),
                 request -> PositionsResponse.newBuilder()
                         .addAllRequiredPageCounts(request.getPageCount() < 3 ? List.of(2, 3) : List.of())
@@ -50,11 +52,35 @@ class PagedQueryTest {
     @Test
     void refusesAReportBeyondThePageLimit() {
         assertThatIOException()
-                .isThrownBy(() -> PagedQuery.queryPages(
+                .isThrownBy(() -> queryPages(
                         PositionsRequest.getDefaultInstance(),
                         request -> PositionsResponse.newBuilder()
                                 .addRequiredPageCounts(5_000)
                                 .build()))
                 .withMessageContaining("matches fewer groups");
+    }
+
+    @Test
+    void onlyOnePageWaitsForADarkSiteAndOnlyAPageWithAPendingLookupIsRepeated() throws Exception {
+        List<PositionsRequest> requests = new ArrayList<>();
+
+        PositionsResponse merged = queryPages(PositionsRequest.getDefaultInstance(), request -> {
+            requests.add(request);
+            PositionsResponse.Builder response = PositionsResponse.newBuilder()
+                    .addAllSites(List.of("east", "north"))
+                    .addCompleteSites("east");
+            response.addGroupsBuilder().setSite("east").setLookupPending(requests.size() == 3);
+            return (request.getPageCount() < 3 ? response.addRequiredPageCounts(3) : response).build();
+        });
+
+        assertThat(requests).map(PositionsRequest::getPageIndex).containsExactly(0, 0, 1, 2, 1);
+        assertThat(requests).map(PositionsRequest::getOmittedSitesCount).containsExactly(0, 0, 1, 1, 1);
+        assertThat(new FailoverRun("east", MoveRequest.createPreview(".*")).needsSecondQuery(merged))
+                .isFalse();
+    }
+
+    private static PositionsResponse queryPages(PositionsRequest request, PagedQuery.Sender sender)
+            throws IOException, InterruptedException {
+        return PagedQuery.queryPages(request, sender, PollingClock.SYSTEM);
     }
 }
