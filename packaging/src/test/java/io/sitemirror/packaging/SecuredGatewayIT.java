@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sitemirror.gateway.GatewayStatus;
 import io.sitemirror.testbed.launcher.Testbed;
+import io.sitemirror.worker.route.Route;
 import io.sitemirror.worker.status.Json;
 import io.sitemirror.worker.status.Problem;
 import java.io.IOException;
@@ -28,6 +29,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.apache.commons.lang3.ArrayUtils;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.ScramCredentialInfo;
 import org.apache.kafka.clients.admin.ScramMechanism;
@@ -102,9 +106,10 @@ class SecuredGatewayIT extends SecuredSitesTestBase {
                             .get())
                     .hasCauseInstanceOf(InvalidTopicException.class);
         }
-        checkPreparedTopic();
+        assertPreparedTopic(2, "123456789");
         checkCopiesNeedTheirOwnAcls();
         checkCertificateRenewal();
+        checkWorkersFollowTheActiveSite();
         checkHostAclStopsTheGateway();
         assertThat(Files.readString(home.resolve("gateway.log"))).doesNotContain(PASSWORD, north.password);
     }
@@ -204,7 +209,7 @@ class SecuredGatewayIT extends SecuredSitesTestBase {
         createAcls(east, allowOnTopic("orders", AclOperation.READ), allowOnTopic("orders", AclOperation.WRITE));
     }
 
-    private void checkPreparedTopic() throws Exception {
+    private void assertPreparedTopic(int partitionCount, String retentionMs) throws Exception {
         ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, "orders");
         assertThat(east.admin
                         .describeTopics(List.of("orders"))
@@ -212,7 +217,7 @@ class SecuredGatewayIT extends SecuredSitesTestBase {
                         .get()
                         .get("orders")
                         .partitions())
-                .hasSize(2);
+                .hasSize(partitionCount);
         assertThat(east.admin
                         .describeConfigs(List.of(topic))
                         .all()
@@ -220,7 +225,7 @@ class SecuredGatewayIT extends SecuredSitesTestBase {
                         .get(topic)
                         .get("retention.ms")
                         .value())
-                .isEqualTo("123456789");
+                .isEqualTo(retentionMs);
         assertThat(east.admin.listTopics().names().get()).doesNotContain("described", "hidden");
     }
 
@@ -257,6 +262,29 @@ class SecuredGatewayIT extends SecuredSitesTestBase {
         try (var consumer = createConsumer()) {
             assertThat(consumer.listTopics()).isNotEmpty();
         }
+    }
+
+    private void checkWorkersFollowTheActiveSite() throws Exception {
+        runCommand(0, "switch", "--to=north", "--force");
+        east.admin.deleteTopics(List.of(Route.TOPIC)).all().get();
+        ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, "orders");
+        north.admin
+                .createPartitions(Map.of("orders", NewPartitions.increaseTo(3)))
+                .all()
+                .get();
+        north.admin
+                .incrementalAlterConfigs(Map.of(
+                        topic,
+                        List.of(new AlterConfigOp(new ConfigEntry("retention.ms", "-1"), AlterConfigOp.OpType.SET))))
+                .all()
+                .get();
+
+        // East learns from North alone that North is active.
+        waitUntil(() -> assertPreparedTopic(3, "-1"));
+        runCommand(0, "switch", "--to=east", "--force");
+        waitUntil(() -> assertThat(fetchStatus())
+                .returns(4, GatewayStatus::generation)
+                .returns(null, GatewayStatus::unreadyReason));
     }
 
     private void checkHostAclStopsTheGateway() throws Exception {

@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
@@ -264,6 +265,24 @@ class ClientConnectionTest {
         }
     }
 
+    @Test
+    void closesTheClientsOfABrokerThatHasLeftTheMetadata() throws Exception {
+        listen(Limits.DEFAULT);
+        HostPort broker = new HostPort("127.0.0.1", port);
+        int gatewayPort = loops.listen(
+                new HostPort("127.0.0.1", 0),
+                null,
+                client -> client.connectBroker(broker, null, () -> {}).thenApply(unused -> createHandler()));
+        try (RawClient client = RawClient.connect(gatewayPort)) {
+            sendEcho(client, 1);
+            loops.retainBrokers(Set.of(broker));
+            sendEcho(client, 1);
+
+            loops.retainBrokers(Set.of());
+            assertThat(client.awaitClose()).isZero();
+        }
+    }
+
     private List<String> listProblemSubjects() {
         return monitor.getProblems().getProblems().stream()
                 .map(Problem::subject)
@@ -307,23 +326,27 @@ class ClientConnectionTest {
         port = loops.listen(new HostPort("127.0.0.1", 0), null, client -> {
             loopExecutor = client.getExecutor();
             openedCount.incrementAndGet();
-            return completedFuture(new RequestHandler() {
-                @Override
-                public CompletableFuture<Reply> handleRequest(Request request) {
-                    startedCount.incrementAndGet();
-                    return responder.apply(request);
-                }
-
-                @Override
-                public boolean isAuthenticated() {
-                    return authenticated;
-                }
-
-                @Override
-                public void close() {
-                    closedCount.incrementAndGet();
-                }
-            });
+            return completedFuture(createHandler());
         });
+    }
+
+    private RequestHandler createHandler() {
+        return new RequestHandler() {
+            @Override
+            public CompletableFuture<Reply> handleRequest(Request request) {
+                startedCount.incrementAndGet();
+                return responder.apply(request);
+            }
+
+            @Override
+            public boolean isAuthenticated() {
+                return authenticated;
+            }
+
+            @Override
+            public void close() {
+                closedCount.incrementAndGet();
+            }
+        };
     }
 }

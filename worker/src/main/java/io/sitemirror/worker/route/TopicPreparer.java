@@ -6,6 +6,7 @@ import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.route.ProducerTopics.Expected;
 import io.sitemirror.worker.status.Json;
 import io.sitemirror.worker.status.Problem;
+import io.sitemirror.worker.topic.CopyConfigs;
 import io.sitemirror.worker.topic.LocalAcls;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
@@ -88,14 +89,11 @@ final class TopicPreparer {
     private void createTopics(Map<String, OriginTopic> origins, Durability durability) {
         Map<String, NewTopic> topics = new HashMap<>();
         origins.forEach((name, origin) ->
-                topics.put(name, durability.defineTopic(name, origin.partitionCount(), origin.configs())));
+                topics.put(name, durability.defineTopic(name, origin.partitionCount(), getConfigs(origin))));
         Map<String, PreparedTopic> created = new HashMap<>();
         admin.createTopics(topics, createFailureHandler("Create"))
                 .forEach((name, topicId) -> created.put(
-                        name,
-                        new PreparedTopic(
-                                topicId.toString(),
-                                requireNonNull(origins.get(name)).configs())));
+                        name, new PreparedTopic(topicId.toString(), getConfigs(requireNonNull(origins.get(name))))));
         storeTopics(created);
     }
 
@@ -116,15 +114,19 @@ final class TopicPreparer {
         if (lacksPartitions) {
             admin.createPartitions(Map.of(name, origin.partitionCount()), createFailureHandler("Alter"));
         }
-        if (!prepared.originConfigs().equals(origin.configs())) {
+        if (!prepared.originConfigs().equals(getConfigs(origin))) {
             Map<String, String> changes = prepared.selectChanges(
-                    origin.configs(), local.configs(), admin.hasRecords(name, local.partitionCount()));
+                    getConfigs(origin), local.configs(), admin.hasRecords(name, local.partitionCount()));
             if (changes.isEmpty()
                     || admin.alterConfigs(Map.of(name, changes), createFailureHandler("AlterConfigs"))
                             .contains(name)) {
-                storeTopics(Map.of(name, new PreparedTopic(prepared.topicId(), origin.configs())));
+                storeTopics(Map.of(name, new PreparedTopic(prepared.topicId(), getConfigs(origin))));
             }
         }
+    }
+
+    private static Map<String, String> getConfigs(OriginTopic origin) {
+        return CopyConfigs.removeAnnotations(origin.configs());
     }
 
     private Map<String, PreparedTopic> getPreparedTopics() {

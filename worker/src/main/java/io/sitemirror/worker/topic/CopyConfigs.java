@@ -73,6 +73,13 @@ public final class CopyConfigs {
         return intern(exported);
     }
 
+    /** Returns the entries of an origin's {@code configs} that brokers know. */
+    public static Map<String, String> removeAnnotations(Map<String, String> configs) {
+        Map<String, String> brokerConfigs = new HashMap<>(configs);
+        brokerConfigs.keySet().removeAll(ANNOTATION_NAMES);
+        return brokerConfigs;
+    }
+
     /** Returns {@code configs} with an annotation. Empty configs mean that a topic is not exported, and stay empty. */
     static Map<String, String> addAnnotation(Map<String, String> configs, String name, String value) {
         if (configs.isEmpty() || value.equals(configs.get(name))) {
