@@ -1,5 +1,14 @@
 package io.sitemirror.testbed.gateway;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.sitemirror.client.OriginHeader;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.Admin;
 import static io.sitemirror.testbed.launcher.Testbed.HARBOR;
 import static io.sitemirror.testbed.launcher.Testbed.NORTH;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -29,13 +38,16 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Running stock clients under faults that take too long for every build. {@code -Dgateway.faults} enables them. */
+/** Running stock clients under faults that take too long for every build. {@code -Dgateway.faults} enables them, and {@code src/test/clients/run-matrix} runs them with further clients. */
 @EnabledIfSystemProperty(named = "gateway.faults", matches = ".*")
 class GatewayFaultsIT {
     private static final int BACKLOG_RECORD_COUNT = 15_000;
     /** The records of one commit interval and the promised checkpoint age. */
     private static final int MAX_REPEAT_COUNT =
             (RunningGroup.COMMIT_INTERVAL_MS + 10_000) / GatewayFixture.WRITE_INTERVAL_MS;
+
+    /** In a planned switch, members commit before they rejoin. A write that is in flight can be stored twice. */
+    private static final int MAX_HANDOVER_REPEAT_COUNT = RunningGroup.COMMIT_INTERVAL_MS / GatewayFixture.WRITE_INTERVAL_MS;
 
     private static Testbed testbed;
 
@@ -73,10 +85,30 @@ class GatewayFaultsIT {
             fixture.printResults("return");
             fixture.switchRoute(NORTH, GatewayFixture.TIMEOUT);
             fixture.awaitDelivery();
-            fixture.printResults("failback");
-            fixture.restartGateway();
+            assertThat(fixture.printResults("failback"))
+                    .allSatisfy((group, count) -> assertThat(count).as("%s", group).isLessThanOrEqualTo(MAX_HANDOVER_REPEAT_COUNT));
+            fixture.stopGateway(0);
+            fixture.startGateway(0);
             fixture.awaitDelivery();
             fixture.printResults("restart");
+            assertFewRepeats(fixture);
+        }
+    }
+
+    @Test
+    void clientsSurviveTheEndOfEitherGateway() throws Exception {
+        try (GatewayFixture fixture = new GatewayFixture(testbed, "redundant", 2)) {
+            fixture.startClients();
+            for (int index = 0; index < 2; index++) {
+                fixture.stopGateway(index);
+                fixture.awaitDelivery();
+                // A member that cannot reach its coordinator reads on, and repeats those records at this rebalance.
+                Thread.sleep(15_000);
+                fixture.startGateway(index);
+                fixture.switchRoute(index == 0 ? HARBOR : NORTH, GatewayFixture.TIMEOUT);
+                fixture.awaitDelivery();
+                fixture.printResults("gateway " + index);
+            }
             assertFewRepeats(fixture);
         }
     }
@@ -138,6 +170,52 @@ class GatewayFaultsIT {
     }
 
     @Test
+    void groupsReadAddedPartitionsFromTheirStartAndPassForeignRecords() throws Exception {
+        try (GatewayFixture fixture = new GatewayFixture(testbed, "grown");
+                Admin admin = fixture.createAdmin(NORTH);
+                var producer = new KafkaProducer<>(
+                        Map.of("bootstrap.servers", testbed.getBootstrapServers(NORTH)), new StringSerializer(), new StringSerializer())) {
+            fixture.startClients();
+            for (int partition = 0; partition < 2; partition++) {
+                ProducerRecord<String, String> record = new ProducerRecord<>("harbor.grown", partition, null, "foreign");
+                if (partition == 1) {
+                    record.headers().add(OriginHeader.KEY, new OriginHeader(Uuid.randomUuid(), 0, 5_000).encode());
+                }
+                producer.send(record).get();
+            }
+            fixture.awaitValues(fixture.writeDirectly(HARBOR, 10));
+            assertThat(fixture.getGroups()).noneMatch(group -> group.getValues().contains("foreign"));
+
+            fixture.stopGateway(0);
+            admin.createPartitions(Map.of("grown", NewPartitions.increaseTo(5))).all().get();
+            fixture.writeDirectly(NORTH, 50);
+            fixture.startGateway(0);
+            for (RunningGroup group : fixture.getGroups()) {
+                group.restartMembers();
+            }
+            fixture.awaitDelivery();
+        }
+    }
+
+    @Test
+    void clientsSurviveARecreatedTopic() throws Exception {
+        try (GatewayFixture fixture = new GatewayFixture(testbed, "recreated");
+                Admin admin = fixture.createAdmin(NORTH)) {
+            fixture.startClients();
+            fixture.pauseWrites();
+            fixture.awaitDelivery();
+            admin.deleteTopics(List.of("recreated")).all().get();
+            fixture.createTopic(NORTH, 3);
+            fixture.writeDirectly(NORTH, 900);
+            fixture.awaitDelivery();
+            fixture.switchRoute(HARBOR, GatewayFixture.TIMEOUT);
+            fixture.writeDirectly(NORTH, 30);
+            fixture.awaitDelivery();
+            fixture.printResults("recreated");
+        }
+    }
+
+    @Test
     void moveIntoABacklogRepeatsNoneOfIt() throws Exception {
         try (GatewayFixture fixture = new GatewayFixture(testbed, "backlog")) {
             fixture.startClients();
@@ -164,38 +242,74 @@ class GatewayFaultsIT {
         try (GatewayFixture fixture = new GatewayFixture(testbed, "truncated")) {
             fixture.startClients();
             fixture.pauseWrites();
-            Map<Path, Long> segmentSizes = new HashMap<>();
-            for (int partition = 0; partition < 3; partition++) {
-                Path segment = testbed.getBrokerDataDirectory(NORTH, 0)
-                        .resolve("truncated-" + partition)
-                        .resolve("0".repeat(20) + ".log");
-                segmentSizes.put(segment, Files.size(segment));
-            }
+            Map<Path, Long> segmentSizes = readSegmentSizes(fixture);
             writeTailAndKillNorth(fixture);
-            for (var segment : segmentSizes.entrySet()) {
-                try (RandomAccessFile file =
-                        new RandomAccessFile(segment.getKey().toFile(), "rw")) {
-                    file.setLength(segment.getValue());
-                }
-            }
+            truncateSegments(segmentSizes);
             continueAtBothSites(fixture, "lost tail");
+        }
+    }
+
+    @Test
+    void groupsReceiveALostTailThatOnlyTheirNewSiteHolds() throws Exception {
+        try (GatewayFixture fixture = new GatewayFixture(testbed, "stranded")) {
+            fixture.startClients();
+            fixture.pauseWrites();
+            fixture.awaitDelivery();
+            Map<Path, Long> segmentSizes = readSegmentSizes(fixture);
+            fixture.stopGateway(0);
+            List<String> tail = writeMirroredRecords(fixture);
+            testbed.stopSite(NORTH);
+            truncateSegments(segmentSizes);
+            testbed.startSite(NORTH);
+            fixture.startGateway(0);
+            fixture.awaitValues(fixture.writeDirectly(NORTH, 90));
+            fixture.awaitRejoin(NORTH);
+
+            fixture.switchRoute(HARBOR, GatewayFixture.TIMEOUT);
+            RunningGroup assigning = fixture.getGroup(RunningGroup.Kind.ASSIGN);
+            fixture.awaitValues(tail, fixture.getGroups().stream().filter(group -> !group.equals(assigning)).toList());
+            // No answer can move a running assign() consumer back, so its commits are refused.
+            assigning.restartMembers();
+            fixture.awaitDelivery();
+            fixture.printResults("stranded tail");
         }
     }
 
     @Test
     void clientsReceiveTheRecordsOfARestoredSite(@TempDir Path backupDirectory) throws Exception {
         try (GatewayFixture fixture = new GatewayFixture(testbed, "restored")) {
-            fixture.startClients();
-            fixture.pauseWrites();
-            fixture.awaitDelivery();
-            testbed.killBroker(NORTH, 0);
-            copyDirectory(testbed.getBrokerDataDirectory(NORTH, 0), backupDirectory.resolve("north"));
-            testbed.startBroker(NORTH, 0);
-            // The restored broker will reuse the leader epoch of these records.
+            backUpNorth(fixture, backupDirectory);
             writeTailAndKillNorth(fixture);
-            testbed.wipeBroker(NORTH, 0);
-            copyDirectory(backupDirectory.resolve("north"), testbed.getBrokerDataDirectory(NORTH, 0));
+            restoreBackup(backupDirectory);
             continueAtBothSites(fixture, "restore");
+        }
+    }
+
+    /** Without the restart, only the gateway has seen the lost epoch. With it, only the other sites have. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restoredSiteThatNoPeerHasReachedSkipsNothing(boolean restartsGateway, @TempDir Path backupDirectory) throws Exception {
+        try (GatewayFixture fixture = new GatewayFixture(testbed, "isolated-" + restartsGateway)) {
+            backUpNorth(fixture, backupDirectory);
+            if (restartsGateway) {
+                writeMirroredRecords(fixture);
+            }
+            testbed.cutSite(NORTH);
+            fixture.writeDirectly(NORTH, 300);
+            fixture.awaitDelivery();
+            testbed.stopSite(NORTH);
+            if (restartsGateway) {
+                fixture.stopGateway(0);
+            }
+            restoreBackup(backupDirectory);
+            testbed.startSite(NORTH);
+            // The replacement is longer than the tail, so the consumers' positions are within it.
+            fixture.writeDirectly(NORTH, 1_500);
+            if (restartsGateway) {
+                fixture.startGateway(0);
+            }
+            fixture.awaitDelivery();
+            fixture.printResults("isolated restore");
         }
     }
 
@@ -240,12 +354,55 @@ class GatewayFaultsIT {
         fixture.getAcknowledgedValues().clear();
     }
 
+    /** Returns once Harbor has the records. */
+    private static List<String> writeMirroredRecords(GatewayFixture fixture) throws Exception {
+        List<String> values = fixture.writeDirectly(NORTH, 600);
+        long count = fixture.countRecords(NORTH, fixture.getName());
+        await().atMost(GatewayFixture.TIMEOUT)
+                .until(() -> fixture.countRecords(HARBOR, "north." + fixture.getName()) >= count);
+        // The count includes markers.
+        Thread.sleep(1_000);
+        return values;
+    }
+
+    private static Map<Path, Long> readSegmentSizes(GatewayFixture fixture) throws IOException {
+        Map<Path, Long> sizes = new HashMap<>();
+        for (int partition = 0; partition < 3; partition++) {
+            Path segment = testbed.getBrokerDataDirectory(NORTH, 0)
+                    .resolve(fixture.getName() + "-" + partition)
+                    .resolve("0".repeat(20) + ".log");
+            sizes.put(segment, Files.size(segment));
+        }
+        return sizes;
+    }
+
+    private static void truncateSegments(Map<Path, Long> sizes) throws IOException {
+        for (var segment : sizes.entrySet()) {
+            try (RandomAccessFile file = new RandomAccessFile(segment.getKey().toFile(), "rw")) {
+                file.setLength(segment.getValue());
+            }
+        }
+    }
+
+    /** Starts the clients first. A broker that is restored from the backup reuses the leader epoch of the next records. */
+    private static void backUpNorth(GatewayFixture fixture, Path directory) throws Exception {
+        fixture.startClients();
+        fixture.pauseWrites();
+        fixture.awaitDelivery();
+        testbed.killBroker(NORTH, 0);
+        copyDirectory(testbed.getBrokerDataDirectory(NORTH, 0), directory.resolve("north"));
+        testbed.startBroker(NORTH, 0);
+    }
+
+    private static void restoreBackup(Path directory) throws IOException {
+        testbed.wipeBroker(NORTH, 0);
+        copyDirectory(directory.resolve("north"), testbed.getBrokerDataDirectory(NORTH, 0));
+    }
+
     /** Harbor gets the first half of the tail, and the consumers get all of it. */
     private static void writeTailAndKillNorth(GatewayFixture fixture) throws Exception {
-        fixture.writeDirectly(NORTH, 600);
+        writeMirroredRecords(fixture);
         fixture.awaitDelivery();
-        await().atMost(GatewayFixture.TIMEOUT)
-                .until(() -> fixture.countRecords(HARBOR, "north." + fixture.getName()) >= 600);
         testbed.cutSite(NORTH);
         fixture.writeDirectly(NORTH, 600);
         fixture.awaitDelivery();

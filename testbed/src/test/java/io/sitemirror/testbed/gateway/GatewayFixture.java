@@ -1,5 +1,7 @@
 package io.sitemirror.testbed.gateway;
 
+import java.util.LinkedHashMap;
+import java.util.stream.Collectors;
 import static io.sitemirror.testbed.launcher.Testbed.NORTH;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -69,13 +71,20 @@ final class GatewayFixture implements AutoCloseable {
     private final Testbed testbed;
     private final String name;
     private final Deployment deployment;
-    private Gateway gateway;
+    private final List<Gateway> gateways = new ArrayList<>();
+    private final int gatewayCount;
     private final int port;
     private volatile boolean writing;
     private KafkaProducer<String, String> producer;
 
     /** {@code name} is that of the route and the topic, and the prefix of the groups. */
     GatewayFixture(Testbed testbed, String name) throws Exception {
+        this(testbed, name, 1);
+    }
+
+    /** Each gateway advertises its own address. */
+    GatewayFixture(Testbed testbed, String name, int gatewayCount) throws Exception {
+        this.gatewayCount = gatewayCount;
         this.testbed = testbed;
         this.name = name;
         deployment = new Deployment(testbed.getConfigFile());
@@ -86,7 +95,9 @@ final class GatewayFixture implements AutoCloseable {
                         IntStream.range(first, first + 2 * LISTENER_PORT_COUNT).allMatch(GatewayFixture::isPortFree))
                 .findFirst()
                 .orElseThrow();
-        startGateway();
+        for (int index = 0; index < gatewayCount; index++) {
+            gateways.add(createGateway(index));
+        }
         switchRoute(NORTH);
         for (String site : Testbed.SITES) {
             try (Admin admin = createAdmin(site)) {
@@ -104,12 +115,12 @@ final class GatewayFixture implements AutoCloseable {
     }
 
     String getConsumerAddress() {
-        return "127.0.0.1:" + port;
+        return listAddresses(port);
     }
 
     RunningGroup getGroup(RunningGroup.Kind kind) {
         return groups.stream()
-                .filter(group -> group.toString().equals(name + "-" + kind))
+                .filter(group -> group.getKind() == kind)
                 .findAny()
                 .orElseThrow();
     }
@@ -125,10 +136,11 @@ final class GatewayFixture implements AutoCloseable {
     /** Starts one group of each kind with {@code auto.offset.reset=latest}, and returns once each reads North's partitions. */
     void startGroups(boolean readsHarbor) throws Exception {
         for (RunningGroup.Kind kind : RunningGroup.Kind.values()) {
-            if (kind != RunningGroup.Kind.LIBRDKAFKA || isKcatExpected()) {
-                groups.add(new RunningGroup(kind, getConsumerAddress(), name + "-" + kind, name, "latest"));
+            if (kind.isAvailable()) {
+                groups.add(new RunningGroup(kind, getConsumerAddress(), name + "-" + kind, name));
             }
         }
+        awaitRejoin(NORTH);
         await().atMost(TIMEOUT).until(() -> {
             acknowledgedValues.clear();
             writeDirectly(NORTH, 3);
@@ -159,12 +171,12 @@ final class GatewayFixture implements AutoCloseable {
                                         .count()
                                 == 5);
             }
-            group.takeMaxPause();
         }
+        printResults("start");
     }
 
     void startWrites() {
-        producer = createProducer(Map.of("bootstrap.servers", "127.0.0.1:" + (port + LISTENER_PORT_COUNT)));
+        producer = createProducer(Map.of("bootstrap.servers", listAddresses(port + LISTENER_PORT_COUNT)));
         writing = true;
         writer.scheduleWithFixedDelay(this::writeThroughGateway, 0, WRITE_INTERVAL_MS, TimeUnit.MILLISECONDS);
     }
@@ -183,28 +195,30 @@ final class GatewayFixture implements AutoCloseable {
     void switchRoute(String site, Duration readinessTimeout) throws Exception {
         Route route =
                 new RouteSwitch(deployment, readinessTimeout).switchRoute(name, site, SiteSlots.DEFAULT_SLOT_COUNT);
-        await().atMost(TIMEOUT).until(() -> route.equals(gateway.getServedRoute()));
+        await().atMost(TIMEOUT).until(() -> gateways.stream().allMatch(gateway -> route.equals(gateway.getServedRoute())));
         awaitRejoin(site);
     }
 
     /** Waits until the subscribed groups have members at {@code site}. Until then they read on from their positions in memory. */
-    private void awaitRejoin(String site) {
+    void awaitRejoin(String site) {
         try (Admin admin = createAdmin(site)) {
-            List<String> groupIds = groups.stream()
-                    .map(RunningGroup::toString)
-                    .filter(id -> !id.endsWith(RunningGroup.Kind.ASSIGN.name()))
-                    .toList();
+            Map<String, Integer> memberCounts = groups.stream()
+                    .filter(group -> group.getKind() != RunningGroup.Kind.ASSIGN)
+                    .collect(Collectors.toMap(RunningGroup::toString, group -> group.getKind().memberCount));
             await().atMost(TIMEOUT)
                     .ignoreExceptions()
-                    .until(() -> admin.describeConsumerGroups(groupIds).all().get().values().stream()
+                    .until(() -> admin.describeConsumerGroups(memberCounts.keySet()).all().get().values().stream()
                             .allMatch(group -> group.groupState() == GroupState.STABLE
-                                    && group.members().size() == 1));
+                                    && group.members().size() == memberCounts.get(group.groupId())));
         }
     }
 
-    void restartGateway() throws IOException {
-        gateway.close();
-        startGateway();
+    void stopGateway(int index) {
+        gateways.get(index).close();
+    }
+
+    void startGateway(int index) throws IOException {
+        gateways.set(index, createGateway(index));
     }
 
     void createTopic(String site, int partitionCount) {
@@ -284,8 +298,12 @@ final class GatewayFixture implements AutoCloseable {
     }
 
     void awaitValues(Collection<String> values) {
+        awaitValues(values, groups);
+    }
+
+    void awaitValues(Collection<String> values, List<RunningGroup> receivers) {
         await().atMost(TIMEOUT)
-                .untilAsserted(() -> groups.forEach(group -> assertThat(values.stream()
+                .untilAsserted(() -> receivers.forEach(group -> assertThat(values.stream()
                                 .filter(value -> !group.getValues().contains(value))
                                 .sorted()
                                 .toList())
@@ -297,11 +315,16 @@ final class GatewayFixture implements AutoCloseable {
         assertThat(writeFailures).isEmpty();
     }
 
-    /** Prints each group's repeats so far, and its longest pause since the previous call. */
-    void printResults(String step) {
-        groups.forEach(group -> System.out.printf(
-                "RESULT %s: %s repeats=%d pause_ms=%d%n",
-                step, group, group.getRepeatCount(), group.takeMaxPause().toMillis()));
+    /** Prints each group's repeats and its longest pause since the previous call, and returns the repeats. */
+    Map<RunningGroup, Integer> printResults(String step) {
+        Map<RunningGroup, Integer> repeatCounts = new LinkedHashMap<>();
+        for (RunningGroup group : groups) {
+            repeatCounts.put(group, group.takeRepeatCount());
+            System.out.printf(
+                    "RESULT %s: %s repeats=%d pause_ms=%d%n",
+                    step, group, repeatCounts.get(group), group.takeMaxPause().toMillis());
+        }
+        return repeatCounts;
     }
 
     Admin createAdmin(String site) {
@@ -315,16 +338,26 @@ final class GatewayFixture implements AutoCloseable {
         if (producer != null) {
             producer.close(Duration.ZERO);
         }
-        gateway.close();
+        gateways.forEach(Gateway::close);
     }
 
-    private void startGateway() throws IOException {
-        gateway = new Gateway(
+    private String listAddresses(int listenerPort) {
+        return IntStream.range(0, gatewayCount)
+                .mapToObj(index -> getAddress(index, listenerPort).toString())
+                .collect(Collectors.joining(","));
+    }
+
+    private static HostPort getAddress(int gatewayIndex, int listenerPort) {
+        return new HostPort("127.0.0." + (1 + gatewayIndex), listenerPort);
+    }
+
+    private Gateway createGateway(int index) throws IOException {
+        return new Gateway(
                 deployment,
                 name,
                 List.of(
-                        createListener(ListenerRole.CONSUMERS, port),
-                        createListener(ListenerRole.PRODUCERS, port + LISTENER_PORT_COUNT)),
+                        createListener(ListenerRole.CONSUMERS, getAddress(index, port)),
+                        createListener(ListenerRole.PRODUCERS, getAddress(index, port + LISTENER_PORT_COUNT))),
                 2);
     }
 
@@ -366,8 +399,7 @@ final class GatewayFixture implements AutoCloseable {
         return new KafkaProducer<>(properties, new StringSerializer(), new StringSerializer());
     }
 
-    private static ListenerOptions createListener(ListenerRole role, int firstPort) {
-        HostPort address = new HostPort("127.0.0.1", firstPort);
+    private static ListenerOptions createListener(ListenerRole role, HostPort address) {
         return new ListenerOptions(role, address, new VirtualNodes(address, NODES_PER_SITE), null);
     }
 
@@ -377,12 +409,5 @@ final class GatewayFixture implements AutoCloseable {
         } catch (IOException e) {
             return false;
         }
-    }
-
-    /** CI installs kcat, so there its absence is a failure. */
-    private static boolean isKcatExpected() {
-        return "true".equals(System.getenv("CI"))
-                || Stream.of(System.getenv("PATH").split(File.pathSeparator))
-                        .anyMatch(directory -> Files.isExecutable(Path.of(directory, "kcat")));
     }
 }

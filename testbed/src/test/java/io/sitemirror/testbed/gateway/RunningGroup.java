@@ -1,5 +1,9 @@
 package io.sitemirror.testbed.gateway;
 
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.util.stream.Stream;
+import java.util.ArrayList;
 import io.sitemirror.worker.runtime.DaemonThreads;
 import java.io.File;
 import java.io.IOException;
@@ -19,69 +23,93 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
 
-/** One stock consumer that runs through a gateway until it is closed, and counts the values that it receives. */
+/** A group of stock consumers that run through a gateway until it is closed, and the values that they receive. */
 final class RunningGroup implements AutoCloseable {
     static final int COMMIT_INTERVAL_MS = 500;
 
+    /** Where {@code src/test/clients/run-matrix} has installed the clients that a build lacks, or null. */
+    private static final String CLIENT_DIRECTORY = System.getProperty("gateway.clients");
+
     /** The client and its group protocol. */
     enum Kind {
-        CLASSIC,
-        COOPERATIVE,
-        KIP_848,
-        ASSIGN,
-        LIBRDKAFKA
+        CLASSIC(2),
+        COOPERATIVE(1),
+        KIP_848(2),
+        ASSIGN(1),
+        KCAT(1),
+        LIBRDKAFKA(2),
+        LIBRDKAFKA_KIP_848(2),
+        KAFKAJS(1),
+        SARAMA(1);
+
+        final int memberCount;
+
+        Kind(int memberCount) {
+            this.memberCount = memberCount;
+        }
+
+        /** CI installs kcat, so there its absence is a failure. */
+        boolean isAvailable() {
+            return switch (this) {
+                case CLASSIC, COOPERATIVE, KIP_848, ASSIGN -> true;
+                case KCAT -> "true".equals(System.getenv("CI"))
+                        || Stream.of(System.getenv("PATH").split(File.pathSeparator))
+                                .anyMatch(directory -> Files.isExecutable(Path.of(directory, "kcat")));
+                default -> CLIENT_DIRECTORY != null;
+            };
+        }
     }
 
     private final Map<String, Integer> receiveCounts = new ConcurrentHashMap<>();
-
     private final AtomicLong maxPauseNanos = new AtomicLong();
+    private final List<CompletableFuture<Void>> terminations = new ArrayList<>();
+    private final List<Process> processes = new ArrayList<>();
+    private final Kind kind;
+    private final String bootstrapServers;
     private final String groupId;
-    private final CompletableFuture<Void> termination;
-    private final Process process;
+    private final String topic;
     private volatile long lastReceiveTimeNanos = System.nanoTime();
     private volatile boolean closed;
+    private int reportedRepeatCount;
 
-    RunningGroup(Kind kind, String bootstrapServers, String groupId, String topic, String resetPolicy)
-            throws IOException {
+    /** Starts the members, whose reset policy is {@code latest}. */
+    RunningGroup(Kind kind, String bootstrapServers, String groupId, String topic) throws IOException {
+        this.kind = kind;
+        this.bootstrapServers = bootstrapServers;
         this.groupId = groupId;
-        process = kind != Kind.LIBRDKAFKA
-                ? null
-                : new ProcessBuilder(
-                                "kcat",
-                                "-b",
-                                bootstrapServers,
-                                "-u",
-                                "-E",
-                                "-q",
-                                "-X",
-                                "auto.offset.reset=" + resetPolicy,
-                                "-X",
-                                "auto.commit.interval.ms=" + COMMIT_INTERVAL_MS,
-                                "-X",
-                                "check.crcs=true",
-                                "-G",
-                                groupId,
-                                topic)
-                        .redirectError(ProcessBuilder.Redirect.appendTo(new File("target", "gateway-kcat.log")))
-                        .start();
-        termination = CompletableFuture.runAsync(
-                process == null
-                        ? () -> runConsumer(kind, bootstrapServers, topic, resetPolicy)
-                        : () -> process.inputReader().lines().forEach(this::countValue),
-                task -> DaemonThreads.createThread(groupId, task).start());
+        this.topic = topic;
+        startMembers();
+    }
+
+    Kind getKind() {
+        return kind;
+    }
+
+    void restartMembers() throws IOException {
+        close();
+        startMembers();
     }
 
     /** Throws if the consumer has failed. */
     Set<String> getValues() {
-        if (termination.isDone() && !closed) {
-            termination.join();
-            throw new IllegalStateException("The consumer of " + groupId + " has ended");
+        for (CompletableFuture<Void> termination : terminations) {
+            if (termination.isDone()) {
+                termination.join();
+                throw new IllegalStateException("A consumer of " + groupId + " has ended");
+            }
         }
         return receiveCounts.keySet();
     }
 
     int getRepeatCount() {
         return receiveCounts.values().stream().mapToInt(count -> count - 1).sum();
+    }
+
+    /** Returns the repeats since the previous call. */
+    int takeRepeatCount() {
+        int previousCount = reportedRepeatCount;
+        reportedRepeatCount = getRepeatCount();
+        return reportedRepeatCount - previousCount;
     }
 
     List<String> listRepeatedValues() {
@@ -104,24 +132,55 @@ final class RunningGroup implements AutoCloseable {
     @Override
     public void close() {
         closed = true;
-        if (process != null) {
-            process.toHandle().destroy();
-            process.onExit()
-                    .completeOnTimeout(process, 5, TimeUnit.SECONDS)
-                    .join()
-                    .toHandle()
-                    .destroyForcibly();
+        processes.forEach(process -> process.toHandle().destroy());
+        for (Process process : processes) {
+            process.onExit().completeOnTimeout(process, 5, TimeUnit.SECONDS).join().toHandle().destroyForcibly();
         }
-        termination.exceptionally(failure -> null).join();
+        terminations.forEach(termination -> termination.exceptionally(failure -> null).join());
+        processes.clear();
+        terminations.clear();
     }
 
-    private void runConsumer(Kind kind, String bootstrapServers, String topic, String resetPolicy) {
+    private void startMembers() throws IOException {
+        closed = false;
+        List<String> command = createCommand();
+        for (int index = 0; index < kind.memberCount; index++) {
+            Runnable member = this::runConsumer;
+            if (!command.isEmpty()) {
+                Process process = new ProcessBuilder(command)
+                        .redirectError(ProcessBuilder.Redirect.appendTo(new File("target", "gateway-" + kind + ".log")))
+                        .start();
+                processes.add(process);
+                member = () -> process.inputReader().lines().forEach(this::countValue);
+            }
+            terminations.add(CompletableFuture.runAsync(member, task -> DaemonThreads.createThread(groupId, task).start()));
+        }
+    }
+
+    /** Returns no command for a consumer in this process. */
+    private List<String> createCommand() {
+        String interval = Integer.toString(COMMIT_INTERVAL_MS);
+        return switch (kind) {
+            case KCAT -> List.of(("kcat -u -E -q -X auto.offset.reset=latest -X check.crcs=true -X auto.commit.interval.ms=%s -b %s -G %s %s")
+                    .formatted(interval, bootstrapServers, groupId, topic).split(" "));
+            case LIBRDKAFKA, LIBRDKAFKA_KIP_848 -> List.of(
+                    CLIENT_DIRECTORY + "/python/bin/python",
+                    CLIENT_DIRECTORY + "/librdkafka_consumer.py",
+                    bootstrapServers, groupId, topic, interval,
+                    kind == Kind.LIBRDKAFKA ? "classic" : "consumer");
+            case KAFKAJS -> List.of("node", CLIENT_DIRECTORY + "/kafkajs-consumer.js", bootstrapServers, groupId, topic, interval);
+            case SARAMA -> List.of(CLIENT_DIRECTORY + "/sarama_consumer", bootstrapServers, groupId, topic, interval);
+            default -> List.of();
+        };
+    }
+
+    private void runConsumer() {
         Map<String, Object> properties = new HashMap<>(Map.of(
                 "bootstrap.servers", bootstrapServers,
                 "group.id", groupId,
                 "group.protocol", kind == Kind.KIP_848 ? "consumer" : "classic",
                 "isolation.level", "read_committed",
-                "auto.offset.reset", resetPolicy,
+                "auto.offset.reset", "latest",
                 "auto.commit.interval.ms", COMMIT_INTERVAL_MS));
         if (kind == Kind.COOPERATIVE) {
             properties.put("partition.assignment.strategy", CooperativeStickyAssignor.class.getName());
