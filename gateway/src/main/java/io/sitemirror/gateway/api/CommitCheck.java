@@ -50,10 +50,10 @@ final class CommitCheck {
                 && !VirtualOffsets.isSameEpoch(position, local.minVirtualOffset());
     }
 
-    /** Decides about a commit that follows {@code previous} on its connection, or that has no predecessor to compare with. */
-    static Decision decideSuccessor(long position, LocalPosition local, SessionPositions.@Nullable Entry previous) {
+    /** Decides about a commit that follows {@code previous} on its connection. */
+    static Decision decideSuccessor(long position, LocalPosition local, SessionPositions.Entry previous) {
         boolean undecidable = isUndecidable(position, local);
-        if (previous == null || previous.position() < 0) {
+        if (previous.position() < 0) {
             return new Decision(Action.STORE, local.offset(), local.localEpoch(), true, true);
         }
         if (position >= previous.position()) {

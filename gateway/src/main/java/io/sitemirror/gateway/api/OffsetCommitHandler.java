@@ -176,10 +176,8 @@ final class OffsetCommitHandler {
                 if (position < 0) {
                     commit.decision = new Decision(Action.STORE, position, -1, false, true);
                 } else if (formerSite == null
-                        && (previous == null
-                                // A member has fetched its position here, and an origin's has no checkpoint beyond it.
-                                ? isMember() && !commit.log.isCopy()
-                                : previous.confirmed() || CommitCheck.isUndecidable(position, local))) {
+                        && previous != null
+                        && (previous.confirmed() || CommitCheck.isUndecidable(position, local))) {
                     commit.decision = CommitCheck.decideSuccessor(position, local, previous);
                 } else {
                     unchecked.add(commit);

@@ -1,5 +1,6 @@
 package io.sitemirror.gateway.site;
 
+import java.util.HashSet;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.sitemirror.worker.history.HistoryCodec;
 import io.sitemirror.worker.history.HistoryEntry;
@@ -44,19 +45,24 @@ final class HistoryWitness {
             return revision;
         }
 
-        private synchronized void addEntries(List<HistoryEntry> added) {
+        synchronized void addEntries(List<HistoryEntry> added) {
             Map<Long, HistoryEntry> merged = new LinkedHashMap<>();
             entries.forEach(entry -> merged.put(entry.id(), entry));
-            boolean renumbers = false;
+            Set<Long> renumberingIds = new HashSet<>();
             for (HistoryEntry entry : added) {
                 HistoryEntry known = merged.get(entry.id());
-                renumbers |= known == null ? !continuesChain(merged, entry) : known.incarnation() < entry.incarnation();
+                if (known == null ? !continuesChain(merged, entry) : known.incarnation() < entry.incarnation()) {
+                    renumberingIds.add(entry.id());
+                }
                 merged.put(entry.id(), known == null ? entry : known.raiseIncarnation(entry.incarnation()));
             }
             List<HistoryEntry> sorted = new ArrayList<>(merged.values());
-            sorted.sort(Comparator.comparingInt(HistoryEntry::incarnation).thenComparingInt(HistoryEntry::leaderEpoch));
+            sorted.sort(Comparator.comparingInt(HistoryEntry::incarnation).thenComparingInt(HistoryEntry::leaderEpoch).thenComparingLong(HistoryEntry::id));
             entries = List.copyOf(sorted.subList(Math.max(0, sorted.size() - MAX_ENTRY_COUNT), sorted.size()));
-            revision = renumbers ? revision + 1 : revision;
+            // An entry that is evicted again must not invalidate the logs each time that it is added.
+            if (entries.stream().anyMatch(entry -> renumberingIds.contains(entry.id()))) {
+                revision = revision + 1;
+            }
         }
 
         private static boolean continuesChain(Map<Long, HistoryEntry> known, HistoryEntry entry) {

@@ -61,12 +61,14 @@ final class Incarnations {
         if (entry == null || !entry.topicId().equals(topicId)) {
             return Provenance.UNKNOWN_INCARNATION;
         }
-        for (int count = 0; entry != null && count < entries.size(); count++) {
-            if (entry.leaderEpoch() <= leaderEpoch && entry.startOffset() <= offset) {
-                return entry.incarnation();
+        // A record that is older than the retained chain gets its oldest number. A lower one could fall below a position.
+        for (int count = 0; count < entries.size(); count++) {
+            HistoryEntry predecessor = entries.get(entry.predecessorId());
+            if (predecessor == null || (entry.leaderEpoch() <= leaderEpoch && entry.startOffset() <= offset)) {
+                break;
             }
-            entry = entries.get(entry.predecessorId());
+            entry = predecessor;
         }
-        return range.getMin();
+        return entry.incarnation();
     }
 }

@@ -1,5 +1,8 @@
 package io.sitemirror.gateway.site;
 
+import io.sitemirror.worker.proto.GatewayQuery;
+import io.sitemirror.worker.link.Service;
+import io.sitemirror.worker.link.Requests;
 import io.sitemirror.worker.config.HostPort;
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.link.SiteStatusRequest;
@@ -41,11 +44,23 @@ public final class SiteReadiness {
             try {
                 SiteStatus status = SiteStatusRequest.send(transport, site, worker, REQUEST_TIMEOUT)
                         .get();
-                return new Readiness(status, List.of(), Set.of()).getFailures();
+                return answersGateways(transport, site, worker)
+                        ? new Readiness(status, List.of(), Set.of()).getFailures()
+                        : List.of("Worker " + worker + " does not answer gateways; upgrade the site's workers.");
             } catch (ExecutionException e) {
                 failures.add("Worker " + worker + " does not answer: " + e.getCause() + ".");
             }
         }
         return failures;
+    }
+
+    /** Without that service, a site has no histories, and gateways serve none of its records. */
+    private static boolean answersGateways(NettyTransport transport, String site, HostPort worker) throws InterruptedException {
+        try {
+            Requests.send(transport, site, worker, Service.GATEWAY, GatewayQuery.newBuilder().setId(1).build().toByteArray(), REQUEST_TIMEOUT).get();
+            return true;
+        } catch (ExecutionException e) {
+            return false;
+        }
     }
 }

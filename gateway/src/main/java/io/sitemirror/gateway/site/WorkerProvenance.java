@@ -211,6 +211,8 @@ final class WorkerProvenance implements Provenance {
             }
         }
         description.getSinkProducerIdsList().forEach(this::addMarkerProducer);
+        // The origin can be lost before the witness has read an entry that this gateway serves.
+        witnessed.addEntries(HistoryCodec.decodeEntries(description.getHistory()));
         LogNumbering previous = numbering;
         LogNumbering next = new LogNumbering(description, witnessed.getEntries(), source.slot());
         if (previous != null && next.renumbers(previous)) {

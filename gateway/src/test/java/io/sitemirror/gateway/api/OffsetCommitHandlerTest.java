@@ -1,5 +1,6 @@
 package io.sitemirror.gateway.api;
 
+import org.apache.kafka.common.TopicPartition;
 import static io.sitemirror.gateway.api.SimulatedSite.COPY_PARTITION;
 import static io.sitemirror.gateway.api.SimulatedSite.callSession;
 import static io.sitemirror.gateway.testing.SimulatedLog.toPosition;
@@ -35,6 +36,15 @@ class OffsetCommitHandlerTest extends GroupScenario {
         assertThat(site.getCopyOffset()).isEqualTo(9);
         commitAsMember(COPY_PARTITION, toPosition(4_000));
         assertThat(site.getCopyOffset()).isEqualTo(10);
+    }
+
+    @Test
+    void rewindBelowATranslationThatIsNotCommittedLowersTheStoredOffset() throws Exception {
+        commitAsMember(SimulatedSite.ORIGIN_PARTITION, toPosition(4));
+        site.startEditor = start -> start.setTranslatedOffset(9);
+        reconnect();
+        commitAsMember(SimulatedSite.ORIGIN_PARTITION, toPosition(6));
+        assertThat(site.commits.get(new TopicPartition("orders", 0)).committedOffset()).isEqualTo(3);
     }
 
     @Test

@@ -36,6 +36,15 @@ class IncarnationsTest {
     }
 
     @Test
+    void replacementKeepsItsNumberAfterItsEntryIsEvicted() {
+        OriginHistory history = LOST.startEpoch(3, TOPIC_ID, 1, 100, 1);
+        for (int epoch = 2; epoch < 2 + OriginHistory.MAX_ENTRY_COUNT; epoch++) {
+            history = history.startEpoch(2 + epoch, TOPIC_ID, epoch, 100L * epoch, history.getHeadId());
+        }
+        assertThat(new Incarnations(history, List.of()).findIncarnation(TOPIC_ID, 1, 150, history::getHeadId)).isEqualTo(1);
+    }
+
+    @Test
     void takesTheHigherNumberOfAnotherSite() {
         Incarnations incarnations = new Incarnations(
                 LOST.addEntries(BACKUP.startEpoch(3, TOPIC_ID, 1, 100, 1).chain(), 3),

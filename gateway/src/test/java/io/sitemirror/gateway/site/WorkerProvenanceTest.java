@@ -69,6 +69,16 @@ class WorkerProvenanceTest {
     }
 
     @Test
+    void epochThatOnlyThisGatewayHasServedRaisesItsReplacement() {
+        restoreOrigin();
+        history = LOST;
+        readOffsets(origin, toPosition(5));
+        history = RESTORED;
+
+        assertThat(readOffsets(origin, toPosition(5))).startsWith(VirtualOffsets.encodeOffset(1, 1, 5));
+    }
+
+    @Test
     void lostEpochThatAnotherSiteRevealsLaterInvalidatesTheLog() {
         restoreOrigin();
         PartitionLog log = openLog(origin);

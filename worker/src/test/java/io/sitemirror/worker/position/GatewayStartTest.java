@@ -1,0 +1,158 @@
+package io.sitemirror.worker.position;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.sitemirror.worker.link.Requests;
+import io.sitemirror.worker.link.Service;
+import io.sitemirror.worker.offsetsync.OriginHistories;
+import io.sitemirror.worker.proto.GatewayAnswer;
+import io.sitemirror.worker.proto.GatewayQuery;
+import io.sitemirror.worker.proto.GroupStartQuery;
+import io.sitemirror.worker.proto.PartitionStart;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What Harbor's workers tell a gateway about the start of a group that has run at North. */
+class GatewayStartTest extends PositionScenario {
+    private final GroupStartQuery.Builder query = GroupStartQuery.newBuilder()
+            .setGroup(GROUP)
+            .setFormerSite(ORIGIN)
+            .setMaxAgeMs(60_000)
+            .addTopics(GroupStartQuery.Topic.newBuilder().setName("north.orders").addPartitions(0));
+
+    @BeforeEach
+    void serveGateways() {
+        harbor.workers.forEach(worker -> worker.mirror.serveGateways(OriginHistories.NONE));
+    }
+
+    @Test
+    void memberThatJoinedBeforeARewindStartsAtIt() {
+        harbor.joinGroup(GROUP, List.of(ORIGIN));
+        mesh.advanceSeconds(1);
+        commitAndWait(north, 20);
+
+        assertThat(harbor.fetchPosition(GROUP, ORIGIN)).isEqualTo(100);
+        assertThat(fetchStart().getTranslatedOffset()).isEqualTo(20 + harbor.getShift(ORIGIN));
+        assertThat(fetchStart().getRewound()).isFalse();
+    }
+
+    @Test
+    void memberThatJoinedBeforeTheLastCheckpointStartsAtItsUnclampedValue() {
+        harbor.setEndOffset(ORIGIN, 200);
+        harbor.joinGroup(GROUP, List.of(ORIGIN));
+        mesh.advanceSeconds(1);
+        commitAndWait(north, 500);
+
+        PartitionStart start = fetchStart();
+        assertThat(start.getCommittedOffset()).isEqualTo(100 + harbor.getShift(ORIGIN));
+        assertThat(start.getTranslatedOffset()).isEqualTo(200 + harbor.getShift(ORIGIN));
+        assertThat(start.getUnclamped().getOffset()).isEqualTo(500);
+    }
+
+    @Test
+    void ownCommitIsTheStart() {
+        harbor.joinGroup(GROUP, List.of(ORIGIN));
+        commitAndWait(harbor, 300);
+
+        PartitionStart start = fetchStart();
+        assertThat(start.getLocal()).isTrue();
+        assertThat(start.getRunning()).isTrue();
+        assertThat(start.hasTranslatedOffset()).isFalse();
+    }
+
+    @Test
+    void namesARewindThatTheFormerSiteHasNotSeen() {
+        north.joinGroup(GROUP, List.of(ORIGIN));
+        commitAndWait(east, 20);
+
+        assertThat(fetchStart().getRewound()).isTrue();
+    }
+
+    @Test
+    void namesRecordsThatOnlyThisSiteHolds() {
+        harbor.lostTailOffset = 150;
+        commitAndWait(north, 500);
+
+        assertThat(fetchStart().getBeforeGap()).isTrue();
+    }
+
+    @Test
+    void addedPartitionIsPendingUntilItHasItsSeed() {
+        query.getTopicsBuilder(0).setPartitions(0, 1);
+        assertThat(fetchStart().getPendingCause()).contains("new to the group");
+
+        harbor.setPartitionCount(2);
+        mesh.advanceSeconds(2);
+        assertThat(fetchStart().getPendingCause()).isEmpty();
+        assertThat(fetchStart().getCommittedOffset()).isEqualTo(harbor.getShift(ORIGIN));
+    }
+
+    @Test
+    void waitsForTheCheckpointsOfASiteUntilThatIsUnreachable() {
+        mesh.cutLink(north, harbor);
+        mesh.cutLink(north, east);
+        query.setMaxAgeMs(2_500);
+        mesh.advanceSeconds(3);
+        assertThat(listAnswers(harbor)).anyMatch(answer -> answer.getFailure().contains("site north"));
+        assertThat(listAnswers(harbor)).noneMatch(GatewayAnswer::hasGroup);
+
+        mesh.advanceSeconds(4);
+        assertThat(fetchStart().getCommittedOffset()).isEqualTo(100 + harbor.getShift(ORIGIN));
+    }
+
+    @Test
+    void otherWorkerNamesTheOwners() {
+        assertThat(listAnswers(harbor))
+                .filteredOn(answer -> !answer.hasGroup())
+                .singleElement()
+                .satisfies(answer -> assertThat(answer.getPositionOwnersList()).contains("harbor:1"));
+    }
+
+    @Test
+    void refusesTheCertificateOfAnotherSite() {
+        assertThatThrownBy(() -> listAnswers(east)).hasCauseInstanceOf(IOException.class);
+    }
+
+    private PartitionStart fetchStart() {
+        return listAnswers(harbor).stream()
+                .filter(GatewayAnswer::hasGroup)
+                .findFirst()
+                .orElseThrow()
+                .getGroup()
+                .getPartitions(0);
+    }
+
+    /** Asks each of Harbor's workers, with the certificate of {@code caller}. */
+    private List<GatewayAnswer> listAnswers(SimulatedSite caller) {
+        AbstractSite.Worker client = caller.workers.get(0);
+        List<CompletableFuture<byte[]>> responses = harbor.workers.stream()
+                .map(worker -> Requests.send(
+                        client.process,
+                        client.transport,
+                        harbor.name,
+                        worker.membership.getSelf().address(),
+                        Service.GATEWAY,
+                        GatewayQuery.newBuilder().setGroup(query).build().toByteArray(),
+                        Duration.ofSeconds(5)))
+                .toList();
+        while (!responses.stream().allMatch(CompletableFuture::isDone)) {
+            mesh.simulation.advanceTime(Duration.ofMillis(10));
+        }
+        return responses.stream().map(response -> parseAnswer(response.join())).toList();
+    }
+
+    private static GatewayAnswer parseAnswer(byte[] bytes) {
+        try {
+            return GatewayAnswer.parseFrom(bytes);
+        } catch (InvalidProtocolBufferException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}
