@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.sitemirror.gateway.log.LocalPosition;
 import io.sitemirror.gateway.log.PartitionLog;
 import io.sitemirror.gateway.numbering.VirtualOffsets;
-import io.sitemirror.gateway.site.FetchStarts;
+import io.sitemirror.gateway.site.ClientPositions;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -79,9 +79,9 @@ final class CommitCheck {
             String clientId, PartitionLog log, long position, LocalPosition local, StartResolver.Start start) {
         Decision decision = decideSuccessor(
                 position, local, new SessionPositions.Entry(start.position(), start.committedOffset(), false));
-        FetchStarts fetchStarts = context.site().fetchStarts();
+        ClientPositions clientPositions = context.site().clientPositions();
         TopicPartition partition = log.getPartition().topicPartition();
-        Decision accepted = start.facts().getRewound() || fetchStarts.wasOutOfRange(clientId, partition)
+        Decision accepted = start.facts().getRewound() || clientPositions.wasOutOfRange(clientId, partition)
                 ? decision.withoutAdvance()
                 : decision;
         if (decision.action() != Action.STORE
@@ -90,7 +90,7 @@ final class CommitCheck {
                 || start.facts().getRunning()) {
             return completedFuture(accepted);
         }
-        long fetchStart = Math.min(position, fetchStarts.findStart(clientId, partition));
+        long fetchStart = Math.min(position, clientPositions.findStart(clientId, partition));
         return context.site()
                 .lookup()
                 .findLocalPosition(log, fetchStart)

@@ -134,10 +134,10 @@ final class FetchHandler {
                 if (reader == null || ((reader.hasFailed() || !reader.isAt(log, position)) && !reader.isBusy())) {
                     if (reader == null) {
                         context.site()
-                                .fetchStarts()
+                                .clientPositions()
                                 .recordStart(request.header().clientId(), key, position);
                     }
-                    reader = new PartitionReader(context, log, position, reader != null && reader.hasDelivered());
+                    reader = new PartitionReader(context, log, position, reader);
                     readers.put(key, reader);
                 }
                 if (reader.isAt(log, position)) {
@@ -161,7 +161,7 @@ final class FetchHandler {
                     if (!read.reader().hasDelivered()) {
                         outOfRangePartitions.add(local.topicPartition());
                         context.site()
-                                .fetchStarts()
+                                .clientPositions()
                                 .recordOutOfRange(request.header().clientId(), local.topicPartition());
                     }
                     setError(read.result(), Errors.OFFSET_OUT_OF_RANGE);
@@ -241,9 +241,12 @@ final class FetchHandler {
                     cursor.rewritePartition(local, read.result());
                     read.reader().markDelivered();
                 } catch (UnmappedRecordException e) {
-                    LookupFailures.reportFailure(context, log, e);
+                    // The first record of each leader epoch is unknown until the next reader has asked the workers.
+                    if (!e.isRetriable() || read.reader().followsFailure()) {
+                        LookupFailures.reportFailure(context, log, e);
+                        setError(read.result(), e.isRetriable() ? Errors.KAFKA_STORAGE_ERROR : Errors.CORRUPT_MESSAGE);
+                    }
                     read.reader().markFailed();
-                    setError(read.result(), e.isRetriable() ? Errors.KAFKA_STORAGE_ERROR : Errors.CORRUPT_MESSAGE);
                 }
             }
         }

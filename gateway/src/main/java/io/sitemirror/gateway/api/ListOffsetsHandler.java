@@ -24,11 +24,14 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.ListOffsetsResponse;
 
-/** Serves ListOffsets. The broker finds the local offset, and the gateway converts it to a position. */
+/**
+ * Serves ListOffsets. The broker finds the local offset, and the gateway converts it to a position. The two bounds include each
+ * valid result of OffsetFetch, because Sarama applies its reset policy to a position outside them.
+ */
 final class ListOffsetsHandler {
     private static final int LOCAL_VERSION = 7;
 
-    private record Query(PartitionLog log, ListOffsetsPartitionResponse result) {}
+    private record Query(PartitionLog log, String clientId, long timestamp, ListOffsetsPartitionResponse result) {}
 
     private final SessionContext context;
     private final TopicAccess access;
@@ -71,7 +74,7 @@ final class ListOffsetsHandler {
                     result.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code());
                     if (log == null) {
                         context.getPartitions().refreshMetadata();
-                    } else if (queries.putIfAbsent(log.getPartition().topicPartition(), new Query(log, result))
+                    } else if (queries.putIfAbsent(log.getPartition().topicPartition(), new Query(log, request.header().clientId(), selectTimestamp(log, partition.timestamp()), result))
                             == null) {
                         localPartitions.addPartition(
                                 log.getPartition().topic(),
@@ -128,13 +131,19 @@ final class ListOffsetsHandler {
     }
 
     private CompletableFuture<?> convertOffset(Query query, ListOffsetsPartitionResponse local) {
-        return context.site().lookup().findPosition(query.log(), local.offset()).whenComplete((position, failure) -> {
+        long minPosition = query.timestamp() == ListOffsetsRequest.LATEST_TIMESTAMP
+                ? context.site().clientPositions().findCheckpoint(query.clientId(), query.log().getPartition().topicPartition())
+                : VirtualOffsets.BEGINNING;
+        CompletableFuture<Long> lookup = query.timestamp() == ListOffsetsRequest.EARLIEST_TIMESTAMP && local.offset() == 0
+                ? completedFuture(VirtualOffsets.BEGINNING)
+                : context.site().lookup().findPosition(query.log(), local.offset());
+        return lookup.whenComplete((position, failure) -> {
             if (failure != null) {
                 LookupFailures.reportFailure(context, query.log(), failure);
             } else if (query.log().isValid()) {
                 query.result()
                         .setErrorCode(Errors.NONE.code())
-                        .setOffset(position)
+                        .setOffset(Math.max(minPosition, position))
                         .setTimestamp(local.timestamp());
             }
         });

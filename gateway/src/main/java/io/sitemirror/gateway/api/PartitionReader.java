@@ -18,11 +18,13 @@ final class PartitionReader {
     private @Nullable FetchCursor cursor;
     private boolean failed;
     private boolean delivered;
+    private boolean followsFailure;
     private long retryTimeNanos;
 
-    /** {@code delivered} is {@link #hasDelivered} of the connection's previous reader of the partition. */
-    PartitionReader(SessionContext context, PartitionLog log, long position, boolean delivered) {
-        this.delivered = delivered;
+    /** {@code previous} is the connection's last reader of the partition. */
+    PartitionReader(SessionContext context, PartitionLog log, long position, @Nullable PartitionReader previous) {
+        delivered = previous != null && previous.delivered;
+        followsFailure = previous != null && previous.failed;
         this.context = context;
         this.log = log;
         initialPosition = position;
@@ -49,6 +51,11 @@ final class PartitionReader {
 
     boolean hasFailed() {
         return failed;
+    }
+
+    /** Returns whether the previous reader has failed, and no fetch has succeeded since. */
+    boolean followsFailure() {
+        return followsFailure;
     }
 
     /** Returns whether the lookup has found that the records at the position were deleted. */
@@ -85,5 +92,6 @@ final class PartitionReader {
 
     void markDelivered() {
         delivered = true;
+        followsFailure = false;
     }
 }

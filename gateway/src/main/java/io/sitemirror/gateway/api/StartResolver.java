@@ -52,7 +52,11 @@ final class StartResolver {
             long localOffset,
             long committedOffset,
             @Nullable String metadata,
-            PartitionStart facts) {}
+            PartitionStart facts) {
+        Start withPositions(long newPosition, long newLocalPosition) {
+            return new Start(newPosition, newLocalPosition, localOffset, committedOffset, metadata, facts);
+        }
+    }
 
     /** The broker's answer, by local partition. */
     record Commits(Errors error, Map<TopicPartition, OffsetFetchResponsePartition> partitions, int throttleTimeMs) {}
@@ -195,13 +199,7 @@ final class StartResolver {
                         != Math.max(0, VirtualOffsets.getIncarnation(clamped.position()))) {
             return completedFuture(clamped);
         }
-        Start unclamped = new Start(
-                position,
-                clamped.localPosition(),
-                clamped.localOffset(),
-                clamped.committedOffset(),
-                clamped.metadata(),
-                clamped.facts());
+        Start unclamped = clamped.withPositions(position, clamped.localPosition());
         return VirtualOffsets.isSameEpoch(position, clamped.position())
                 ? completedFuture(unclamped)
                 : context.site()

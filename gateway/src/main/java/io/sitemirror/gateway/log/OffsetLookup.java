@@ -13,6 +13,9 @@ public interface OffsetLookup {
     /** Returns the position of a consumer whose next offset is {@code localOffset}, which must not exceed the log's end. */
     CompletableFuture<Long> findPosition(PartitionLog log, long localOffset);
 
+    /** Returns the position of the log start, which is {@code BEGINNING} until records have been deleted. */
+    CompletableFuture<Long> findStartPosition(PartitionLog log);
+
     /**
      * Returns the position of a committed offset, which may be from a lost tail or a deleted topic.
      *

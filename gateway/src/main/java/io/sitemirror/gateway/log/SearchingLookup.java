@@ -43,6 +43,12 @@ public final class SearchingLookup implements OffsetLookup {
     }
 
     @Override
+    public CompletableFuture<Long> findStartPosition(PartitionLog log) {
+        return access.fetchStartOffset(log)
+                .thenCompose(offset -> offset == 0 ? completedFuture(VirtualOffsets.BEGINNING) : findPosition(log, offset));
+    }
+
+    @Override
     public CompletableFuture<List<Long>> listSegmentEnds(PartitionLog log, long startOffset, long endOffset) {
         if (!log.isCopy() || startOffset >= endOffset) {
             return completedFuture(List.of());
@@ -130,13 +136,13 @@ public final class SearchingLookup implements OffsetLookup {
                     }
                     // An offset below the log start stays below it, so that its fetch is out of range.
                     long deletedCount = Math.max(0, bounds.startOffset() - localOffset);
-                    return findStartPosition(log, localOffset, bounds)
+                    return searchFirstPosition(log, localOffset, bounds)
                             .thenApply(start -> Math.max(Math.min(start, 1), start - deletedCount));
                 });
     }
 
     /** No record with a virtual offset is below {@code localOffset}. */
-    private CompletableFuture<Long> findStartPosition(PartitionLog log, long localOffset, Bounds bounds) {
+    private CompletableFuture<Long> searchFirstPosition(PartitionLog log, long localOffset, Bounds bounds) {
         return NeighborSearch.searchPosition(
                         access, log, VirtualOffsets.BEGINNING, bounds.startOffset(), bounds.endOffset())
                 .thenApply(neighbors -> {

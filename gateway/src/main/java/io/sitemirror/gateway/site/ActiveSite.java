@@ -57,7 +57,7 @@ public final class ActiveSite implements AutoCloseable {
                         new SearchingLookup(brokers),
                         workers,
                         memory.getMembers(),
-                        new FetchStarts(),
+                        new ClientPositions(),
                         startNanos));
     }
 

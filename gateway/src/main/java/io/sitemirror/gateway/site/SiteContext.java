@@ -15,7 +15,7 @@ public record SiteContext(
         OffsetLookup lookup,
         Workers workers,
         MemberRegistry members,
-        FetchStarts fetchStarts,
+        ClientPositions clientPositions,
         long startNanos) {
     /** Returns the time since {@link #startNanos}. */
     public long getAgeMs() {

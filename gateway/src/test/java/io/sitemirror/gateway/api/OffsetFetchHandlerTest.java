@@ -1,5 +1,10 @@
 package io.sitemirror.gateway.api;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
 import static io.sitemirror.gateway.api.SimulatedSite.COPY_PARTITION;
 import static io.sitemirror.gateway.api.SimulatedSite.ORIGIN_PARTITION;
 import static io.sitemirror.gateway.api.SimulatedSite.callSession;
@@ -87,5 +92,24 @@ class OffsetFetchHandlerTest extends GroupScenario {
         site.copy.startSegment();
         site.copy.appendCopies(1, 112, 10);
         assertThat(fetchPosition()).isEqualTo(toPosition(110));
+    }
+
+    /** Sarama applies its reset policy to any other position. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 3})
+    void startIsWithinTheBoundsThatListOffsetsGives(long logStartOffset) throws Exception {
+        site.copy.deleteRecords(logStartOffset);
+        site.group.setRanElsewhere(true);
+        assertThat(fetchPosition()).isEqualTo(listOffset(ListOffsetsRequest.EARLIEST_TIMESTAMP));
+
+        clampCheckpoint(0, 0, 5_000);
+        assertThat(fetchPosition()).isEqualTo(listOffset(ListOffsetsRequest.LATEST_TIMESTAMP));
+    }
+
+    private long listOffset(long timestamp) throws Exception {
+        ListOffsetsRequestData request = SampleRequests.createListOffsets(COPY_PARTITION);
+        request.topics().get(0).partitions().get(0).setTimestamp(timestamp);
+        ListOffsetsResponseData response = callSession(session, request, 7);
+        return response.topics().get(0).partitions().get(0).offset();
     }
 }

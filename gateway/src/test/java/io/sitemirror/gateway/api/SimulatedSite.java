@@ -12,7 +12,7 @@ import io.sitemirror.gateway.log.SearchingLookup;
 import io.sitemirror.gateway.monitoring.Monitor;
 import io.sitemirror.gateway.numbering.Namespace;
 import io.sitemirror.gateway.numbering.VirtualNodes;
-import io.sitemirror.gateway.site.FetchStarts;
+import io.sitemirror.gateway.site.ClientPositions;
 import io.sitemirror.gateway.site.MemberRegistry;
 import io.sitemirror.gateway.site.PartitionDirectory;
 import io.sitemirror.gateway.site.SiteContext;
@@ -106,7 +106,7 @@ final class SimulatedSite implements BrokerChannel, Workers, LogAccess {
     final List<ApiMessage> requests = new ArrayList<>();
     final List<ByteBuf> responseBuffers = new ArrayList<>();
     final MemberRegistry members = new MemberRegistry(() -> this.memberTimeNanos);
-    final FetchStarts fetchStarts = new FetchStarts();
+    final ClientPositions clientPositions = new ClientPositions();
     final GroupStart.Builder group = GroupStart.newBuilder();
 
     /** Changes the workers' answer about a partition, which by default is that the broker's offset is current. */
@@ -141,7 +141,7 @@ final class SimulatedSite implements BrokerChannel, Workers, LogAccess {
                 new SearchingLookup(this),
                 this,
                 members,
-                fetchStarts,
+                clientPositions,
                 System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(ageMs));
         AdvertisedNodes nodes = new AdvertisedNodes(new VirtualNodes(new HostPort("gateway", 9_000), 10));
         return new ClientSession(

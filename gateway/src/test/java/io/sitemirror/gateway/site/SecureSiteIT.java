@@ -281,7 +281,7 @@ class SecureSiteIT {
                 new SearchingLookup(brokers),
                 SecureSiteIT::answerQuery,
                 new MemberRegistry(System::nanoTime),
-                new FetchStarts(),
+                new ClientPositions(),
                 System.nanoTime());
         consumerPort = FreePorts.findRange(2 * LISTENER_PORT_COUNT);
         listeners = new Listeners(
