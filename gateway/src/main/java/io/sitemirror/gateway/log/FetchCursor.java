@@ -88,7 +88,7 @@ public final class FetchCursor {
                 virtualEnd = range.getVirtualEnd();
             }
         }
-        if (virtualEnd > position) {
+        if (!ranges.isEmpty() && virtualEnd > position) {
             long baseOffset = ranges.get(0).virtualOffset();
             // A consumer drops only the records below its position, but a batch can also start below the log start.
             if (ranges.size() == 1 && virtualStart <= Math.max(position, baseOffset)) {

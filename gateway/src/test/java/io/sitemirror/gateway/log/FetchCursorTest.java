@@ -1,5 +1,6 @@
 package io.sitemirror.gateway.log;
 
+import java.util.Arrays;
 import static io.sitemirror.gateway.testing.SimulatedLog.toPosition;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -101,6 +102,20 @@ class FetchCursorTest {
         simulated.appendRecords(2, 99);
         simulated.appendCopies(0, 1, 1);
         assertThat(fetchOffsets(simulated, cursor)).containsExactly(toPosition(0), toPosition(1));
+    }
+
+    @Test
+    void markerFollowsABatchWhoseRetainedPartIsCompacted() {
+        SimulatedLog simulated = new SimulatedLog(true);
+        simulated.setReadBytes(10_000);
+        simulated.appendCopies(
+                CompressionType.NONE,
+                SimulatedLog.SINK_PRODUCER_ID,
+                Arrays.asList(new OriginHeader(SimulatedLog.getTopicId(0), 0, 0), null));
+        simulated.appendMarker(SimulatedLog.SINK_PRODUCER_ID);
+        simulated.appendCopies(0, 2, 1);
+        simulated.deleteRecords(1);
+        assertThat(fetchOffsets(simulated, openCursor(simulated, 0))).containsExactly(toPosition(2));
     }
 
     @Test
