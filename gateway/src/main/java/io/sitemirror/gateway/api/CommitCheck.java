@@ -8,7 +8,6 @@ import io.sitemirror.gateway.numbering.VirtualOffsets;
 import io.sitemirror.gateway.site.ClientPositions;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.TopicPartition;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether a position may be stored. A consumer that has kept its position in memory through a switch has not fetched

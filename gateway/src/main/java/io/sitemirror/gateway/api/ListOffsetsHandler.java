@@ -74,7 +74,13 @@ final class ListOffsetsHandler {
                     result.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code());
                     if (log == null) {
                         context.getPartitions().refreshMetadata();
-                    } else if (queries.putIfAbsent(log.getPartition().topicPartition(), new Query(log, request.header().clientId(), selectTimestamp(log, partition.timestamp()), result))
+                    } else if (queries.putIfAbsent(
+                                    log.getPartition().topicPartition(),
+                                    new Query(
+                                            log,
+                                            request.header().clientId(),
+                                            selectTimestamp(log, partition.timestamp()),
+                                            result))
                             == null) {
                         localPartitions.addPartition(
                                 log.getPartition().topic(),
@@ -132,11 +138,15 @@ final class ListOffsetsHandler {
 
     private CompletableFuture<?> convertOffset(Query query, ListOffsetsPartitionResponse local) {
         long minPosition = query.timestamp() == ListOffsetsRequest.LATEST_TIMESTAMP
-                ? context.site().clientPositions().findCheckpoint(query.clientId(), query.log().getPartition().topicPartition())
+                ? context.site()
+                        .clientPositions()
+                        .findCheckpoint(
+                                query.clientId(), query.log().getPartition().topicPartition())
                 : VirtualOffsets.BEGINNING;
-        CompletableFuture<Long> lookup = query.timestamp() == ListOffsetsRequest.EARLIEST_TIMESTAMP && local.offset() == 0
-                ? completedFuture(VirtualOffsets.BEGINNING)
-                : context.site().lookup().findPosition(query.log(), local.offset());
+        CompletableFuture<Long> lookup =
+                query.timestamp() == ListOffsetsRequest.EARLIEST_TIMESTAMP && local.offset() == 0
+                        ? completedFuture(VirtualOffsets.BEGINNING)
+                        : context.site().lookup().findPosition(query.log(), local.offset());
         return lookup.whenComplete((position, failure) -> {
             if (failure != null) {
                 LookupFailures.reportFailure(context, query.log(), failure);

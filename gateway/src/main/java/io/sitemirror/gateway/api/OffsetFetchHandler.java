@@ -119,7 +119,8 @@ final class OffsetFetchHandler {
                     .setMaxAgeMs(context.site().getAgeMs());
             var starts = resolver.resolveStarts(query, logs.values(), commits);
             boolean ranElsewhere = handover.hasRunElsewhere(body.groupId());
-            starts.replaceAll((log, start) -> start.thenCompose(result -> replaceResetPolicy(log, result, ranElsewhere)));
+            starts.replaceAll(
+                    (log, start) -> start.thenCompose(result -> replaceResetPolicy(log, result, ranElsewhere)));
             return context.awaitAll(starts.values()).thenCompose(unused -> {
                 for (var entry : logs.entrySet()) {
                     Throwable failure = requireNonNull(starts.get(entry.getValue()))
@@ -133,7 +134,8 @@ final class OffsetFetchHandler {
                 }
                 logs.forEach((partition, log) -> results.put(
                         partition,
-                        acceptStart(partition, log, requireNonNull(starts.get(log)).join())));
+                        acceptStart(
+                                partition, log, requireNonNull(starts.get(log)).join())));
                 return completedFuture(createResponse(partitions, partition -> requireNonNull(results.get(partition)))
                         .setThrottleTimeMs(commits.throttleTimeMs()));
             });
@@ -141,15 +143,23 @@ final class OffsetFetchHandler {
 
         private CompletableFuture<StartResolver.Start> replaceResetPolicy(
                 PartitionLog log, StartResolver.Start start, boolean ranElsewhere) {
-            return start.position() == VirtualOffsets.BEGINNING || (start.position() == StartResolver.NO_POSITION && ranElsewhere)
-                    ? context.site().lookup().findStartPosition(log).thenApply(position -> start.withPositions(position, position))
+            return start.position() == VirtualOffsets.BEGINNING
+                            || (start.position() == StartResolver.NO_POSITION && ranElsewhere)
+                    ? context.site()
+                            .lookup()
+                            .findStartPosition(log)
+                            .thenApply(position -> start.withPositions(position, position))
                     : completedFuture(start);
         }
 
-        private OffsetFetchResponsePartition acceptStart(TopicPartition partition, PartitionLog log, StartResolver.Start start) {
+        private OffsetFetchResponsePartition acceptStart(
+                TopicPartition partition, PartitionLog log, StartResolver.Start start) {
             long position = start.position();
             if (start.localPosition() >= 0 && position > start.localPosition()) {
-                context.site().clientPositions().recordCheckpoint(request.header().clientId(), log.getPartition().topicPartition(), position);
+                context.site()
+                        .clientPositions()
+                        .recordCheckpoint(
+                                request.header().clientId(), log.getPartition().topicPartition(), position);
             }
             positions.putEntry(
                     body.groupId(),

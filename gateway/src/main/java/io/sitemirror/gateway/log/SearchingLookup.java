@@ -45,7 +45,8 @@ public final class SearchingLookup implements OffsetLookup {
     @Override
     public CompletableFuture<Long> findStartPosition(PartitionLog log) {
         return access.fetchStartOffset(log)
-                .thenCompose(offset -> offset == 0 ? completedFuture(VirtualOffsets.BEGINNING) : findPosition(log, offset));
+                .thenCompose(
+                        offset -> offset == 0 ? completedFuture(VirtualOffsets.BEGINNING) : findPosition(log, offset));
     }
 
     @Override

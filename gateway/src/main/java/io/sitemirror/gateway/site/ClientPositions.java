@@ -47,7 +47,8 @@ public final class ClientPositions {
         return checkpoints.getOrDefault(new Key(clientId.hashCode(), partition), 0L);
     }
 
-    private static void raisePosition(Map<Key, Long> positions, String clientId, TopicPartition partition, long position) {
+    private static void raisePosition(
+            Map<Key, Long> positions, String clientId, TopicPartition partition, long position) {
         if (positions.size() >= MAX_ENTRY_COUNT) {
             positions.clear();
         }

@@ -1,6 +1,5 @@
 package io.sitemirror.gateway.site;
 
-import java.util.HashSet;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.sitemirror.worker.history.HistoryCodec;
 import io.sitemirror.worker.history.HistoryEntry;
@@ -12,6 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -57,7 +57,9 @@ final class HistoryWitness {
                 merged.put(entry.id(), known == null ? entry : known.raiseIncarnation(entry.incarnation()));
             }
             List<HistoryEntry> sorted = new ArrayList<>(merged.values());
-            sorted.sort(Comparator.comparingInt(HistoryEntry::incarnation).thenComparingInt(HistoryEntry::leaderEpoch).thenComparingLong(HistoryEntry::id));
+            sorted.sort(Comparator.comparingInt(HistoryEntry::incarnation)
+                    .thenComparingInt(HistoryEntry::leaderEpoch)
+                    .thenComparingLong(HistoryEntry::id));
             entries = List.copyOf(sorted.subList(Math.max(0, sorted.size() - MAX_ENTRY_COUNT), sorted.size()));
             // An entry that is evicted again must not invalidate the logs each time that it is added.
             if (entries.stream().anyMatch(entry -> renumberingIds.contains(entry.id()))) {

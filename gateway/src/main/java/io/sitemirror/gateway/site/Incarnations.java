@@ -61,7 +61,8 @@ final class Incarnations {
         if (entry == null || !entry.topicId().equals(topicId)) {
             return Provenance.UNKNOWN_INCARNATION;
         }
-        // A record that is older than the retained chain gets its oldest number. A lower one could fall below a position.
+        // A record that is older than the retained chain gets its oldest number. A lower one could fall below a
+        // position.
         for (int count = 0; count < entries.size(); count++) {
             HistoryEntry predecessor = entries.get(entry.predecessorId());
             if (predecessor == null || (entry.leaderEpoch() <= leaderEpoch && entry.startOffset() <= offset)) {

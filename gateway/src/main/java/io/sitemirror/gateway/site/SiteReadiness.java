@@ -1,12 +1,12 @@
 package io.sitemirror.gateway.site;
 
-import io.sitemirror.worker.proto.GatewayQuery;
-import io.sitemirror.worker.link.Service;
-import io.sitemirror.worker.link.Requests;
 import io.sitemirror.worker.config.HostPort;
 import io.sitemirror.worker.config.MirrorConfig;
+import io.sitemirror.worker.link.Requests;
+import io.sitemirror.worker.link.Service;
 import io.sitemirror.worker.link.SiteStatusRequest;
 import io.sitemirror.worker.link.netty.NettyTransport;
+import io.sitemirror.worker.proto.GatewayQuery;
 import io.sitemirror.worker.status.Readiness;
 import io.sitemirror.worker.status.SiteStatus;
 import java.io.IOException;
@@ -55,9 +55,17 @@ public final class SiteReadiness {
     }
 
     /** Without that service, a site has no histories, and gateways serve none of its records. */
-    private static boolean answersGateways(NettyTransport transport, String site, HostPort worker) throws InterruptedException {
+    private static boolean answersGateways(NettyTransport transport, String site, HostPort worker)
+            throws InterruptedException {
         try {
-            Requests.send(transport, site, worker, Service.GATEWAY, GatewayQuery.newBuilder().setId(1).build().toByteArray(), REQUEST_TIMEOUT).get();
+            Requests.send(
+                            transport,
+                            site,
+                            worker,
+                            Service.GATEWAY,
+                            GatewayQuery.newBuilder().setId(1).build().toByteArray(),
+                            REQUEST_TIMEOUT)
+                    .get();
             return true;
         } catch (ExecutionException e) {
             return false;

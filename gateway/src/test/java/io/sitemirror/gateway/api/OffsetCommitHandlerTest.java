@@ -1,12 +1,12 @@
 package io.sitemirror.gateway.api;
 
-import org.apache.kafka.common.TopicPartition;
 import static io.sitemirror.gateway.api.SimulatedSite.COPY_PARTITION;
 import static io.sitemirror.gateway.api.SimulatedSite.callSession;
 import static io.sitemirror.gateway.testing.SimulatedLog.toPosition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.gateway.numbering.VirtualOffsets;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
@@ -44,7 +44,8 @@ class OffsetCommitHandlerTest extends GroupScenario {
         site.startEditor = start -> start.setTranslatedOffset(9);
         reconnect();
         commitAsMember(SimulatedSite.ORIGIN_PARTITION, toPosition(6));
-        assertThat(site.commits.get(new TopicPartition("orders", 0)).committedOffset()).isEqualTo(3);
+        assertThat(site.commits.get(new TopicPartition("orders", 0)).committedOffset())
+                .isEqualTo(3);
     }
 
     @Test

@@ -1,10 +1,5 @@
 package io.sitemirror.gateway.api;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.apache.kafka.common.requests.ListOffsetsRequest;
-import org.apache.kafka.common.message.ListOffsetsResponseData;
-import org.apache.kafka.common.message.ListOffsetsRequestData;
 import static io.sitemirror.gateway.api.SimulatedSite.COPY_PARTITION;
 import static io.sitemirror.gateway.api.SimulatedSite.ORIGIN_PARTITION;
 import static io.sitemirror.gateway.api.SimulatedSite.callSession;
@@ -13,8 +8,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.gateway.numbering.VirtualOffsets;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OffsetFetchHandlerTest extends GroupScenario {
     @Test

@@ -1,6 +1,5 @@
 package io.sitemirror.gateway.log;
 
-import java.util.Arrays;
 import static io.sitemirror.gateway.testing.SimulatedLog.toPosition;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -10,6 +9,7 @@ import io.sitemirror.gateway.numbering.VirtualOffsets;
 import io.sitemirror.gateway.testing.SimulatedLog;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import net.jqwik.api.ForAll;

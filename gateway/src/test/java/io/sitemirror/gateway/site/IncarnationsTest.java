@@ -41,7 +41,8 @@ class IncarnationsTest {
         for (int epoch = 2; epoch < 2 + OriginHistory.MAX_ENTRY_COUNT; epoch++) {
             history = history.startEpoch(2 + epoch, TOPIC_ID, epoch, 100L * epoch, history.getHeadId());
         }
-        assertThat(new Incarnations(history, List.of()).findIncarnation(TOPIC_ID, 1, 150, history::getHeadId)).isEqualTo(1);
+        assertThat(new Incarnations(history, List.of()).findIncarnation(TOPIC_ID, 1, 150, history::getHeadId))
+                .isEqualTo(1);
     }
 
     @Test

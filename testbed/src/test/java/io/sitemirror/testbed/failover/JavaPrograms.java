@@ -12,7 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Runs Java programs in their own processes, with the test's class path. */
-final class JavaPrograms {
+public final class JavaPrograms {
     private JavaPrograms() {}
 
     static List<String> createCommand(String mainClassOrSourceFile, String... arguments) {
@@ -32,7 +32,7 @@ final class JavaPrograms {
     }
 
     /** Runs a {@code sitemirror} command against {@code testbed}, asserts exit code 0 and returns its JSON report. */
-    static JsonNode runCommand(Testbed testbed, String... arguments) throws Exception {
+    public static JsonNode runCommand(Testbed testbed, String... arguments) throws Exception {
         return runCommand(testbed, 0, arguments);
     }
 

@@ -1,20 +1,13 @@
 package io.sitemirror.testbed.gateway;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.sitemirror.client.OriginHeader;
-import org.apache.kafka.common.serialization.StringSerializer;
-import org.apache.kafka.common.Uuid;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.clients.producer.KafkaProducer;
-import org.apache.kafka.clients.admin.NewPartitions;
-import org.apache.kafka.clients.admin.Admin;
 import static io.sitemirror.testbed.launcher.Testbed.HARBOR;
 import static io.sitemirror.testbed.launcher.Testbed.NORTH;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.sitemirror.client.OriginHeader;
+import io.sitemirror.testbed.failover.JavaPrograms;
 import io.sitemirror.testbed.launcher.JvmProfile;
 import io.sitemirror.testbed.launcher.Testbed;
 import io.sitemirror.testbed.launcher.TestbedOptions;
@@ -29,14 +22,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Running stock clients under faults that take too long for every build. {@code -Dgateway.faults} enables them, and {@code src/test/clients/run-matrix} runs them with further clients. */
 @EnabledIfSystemProperty(named = "gateway.faults", matches = ".*")
@@ -47,7 +48,8 @@ class GatewayFaultsIT {
             (RunningGroup.COMMIT_INTERVAL_MS + 10_000) / GatewayFixture.WRITE_INTERVAL_MS;
 
     /** In a planned switch, members commit before they rejoin. A write that is in flight can be stored twice. */
-    private static final int MAX_HANDOVER_REPEAT_COUNT = RunningGroup.COMMIT_INTERVAL_MS / GatewayFixture.WRITE_INTERVAL_MS;
+    private static final int MAX_HANDOVER_REPEAT_COUNT =
+            RunningGroup.COMMIT_INTERVAL_MS / GatewayFixture.WRITE_INTERVAL_MS;
 
     private static Testbed testbed;
 
@@ -86,7 +88,8 @@ class GatewayFaultsIT {
             fixture.switchRoute(NORTH, GatewayFixture.TIMEOUT);
             fixture.awaitDelivery();
             assertThat(fixture.printResults("failback"))
-                    .allSatisfy((group, count) -> assertThat(count).as("%s", group).isLessThanOrEqualTo(MAX_HANDOVER_REPEAT_COUNT));
+                    .allSatisfy((group, count) ->
+                            assertThat(count).as("%s", group).isLessThanOrEqualTo(MAX_HANDOVER_REPEAT_COUNT));
             fixture.stopGateway(0);
             fixture.startGateway(0);
             fixture.awaitDelivery();
@@ -142,6 +145,11 @@ class GatewayFaultsIT {
             // The writes continue at Harbor while the groups rebalance there.
             fixture.switchRoute(HARBOR);
             fixture.awaitDelivery();
+
+            // The groups have started at both sites. That conflict would refuse later planned switches.
+            testbed.healSite(NORTH);
+            JavaPrograms.runCommand(
+                    testbed, "failover", "--to", HARBOR, "--group", "unmirrored-.*", "--topics", "unmirrored");
         }
     }
 
@@ -174,10 +182,13 @@ class GatewayFaultsIT {
         try (GatewayFixture fixture = new GatewayFixture(testbed, "grown");
                 Admin admin = fixture.createAdmin(NORTH);
                 var producer = new KafkaProducer<>(
-                        Map.of("bootstrap.servers", testbed.getBootstrapServers(NORTH)), new StringSerializer(), new StringSerializer())) {
+                        Map.of("bootstrap.servers", testbed.getBootstrapServers(NORTH)),
+                        new StringSerializer(),
+                        new StringSerializer())) {
             fixture.startClients();
             for (int partition = 0; partition < 2; partition++) {
-                ProducerRecord<String, String> record = new ProducerRecord<>("harbor.grown", partition, null, "foreign");
+                ProducerRecord<String, String> record =
+                        new ProducerRecord<>("harbor.grown", partition, null, "foreign");
                 if (partition == 1) {
                     record.headers().add(OriginHeader.KEY, new OriginHeader(Uuid.randomUuid(), 0, 5_000).encode());
                 }
@@ -187,7 +198,9 @@ class GatewayFaultsIT {
             assertThat(fixture.getGroups()).noneMatch(group -> group.getValues().contains("foreign"));
 
             fixture.stopGateway(0);
-            admin.createPartitions(Map.of("grown", NewPartitions.increaseTo(5))).all().get();
+            admin.createPartitions(Map.of("grown", NewPartitions.increaseTo(5)))
+                    .all()
+                    .get();
             fixture.writeDirectly(NORTH, 50);
             fixture.startGateway(0);
             for (RunningGroup group : fixture.getGroups()) {
@@ -267,7 +280,11 @@ class GatewayFaultsIT {
 
             fixture.switchRoute(HARBOR, GatewayFixture.TIMEOUT);
             RunningGroup assigning = fixture.getGroup(RunningGroup.Kind.ASSIGN);
-            fixture.awaitValues(tail, fixture.getGroups().stream().filter(group -> !group.equals(assigning)).toList());
+            fixture.awaitValues(
+                    tail,
+                    fixture.getGroups().stream()
+                            .filter(group -> !group.equals(assigning))
+                            .toList());
             // No answer can move a running assign() consumer back, so its commits are refused.
             assigning.restartMembers();
             fixture.awaitDelivery();
@@ -288,7 +305,8 @@ class GatewayFaultsIT {
     /** Without the restart, only the gateway has seen the lost epoch. With it, only the other sites have. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void restoredSiteThatNoPeerHasReachedSkipsNothing(boolean restartsGateway, @TempDir Path backupDirectory) throws Exception {
+    void restoredSiteThatNoPeerHasReachedSkipsNothing(boolean restartsGateway, @TempDir Path backupDirectory)
+            throws Exception {
         try (GatewayFixture fixture = new GatewayFixture(testbed, "isolated-" + restartsGateway)) {
             backUpNorth(fixture, backupDirectory);
             if (restartsGateway) {

@@ -1,7 +1,5 @@
 package io.sitemirror.testbed.gateway;
 
-import java.util.LinkedHashMap;
-import java.util.stream.Collectors;
 import static io.sitemirror.testbed.launcher.Testbed.NORTH;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -16,15 +14,13 @@ import io.sitemirror.testbed.launcher.Testbed;
 import io.sitemirror.worker.config.HostPort;
 import io.sitemirror.worker.route.Route;
 import io.sitemirror.worker.route.SiteSlots;
-import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -37,8 +33,8 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -195,7 +191,8 @@ final class GatewayFixture implements AutoCloseable {
     void switchRoute(String site, Duration readinessTimeout) throws Exception {
         Route route =
                 new RouteSwitch(deployment, readinessTimeout).switchRoute(name, site, SiteSlots.DEFAULT_SLOT_COUNT);
-        await().atMost(TIMEOUT).until(() -> gateways.stream().allMatch(gateway -> route.equals(gateway.getServedRoute())));
+        await().atMost(TIMEOUT)
+                .until(() -> gateways.stream().allMatch(gateway -> route.equals(gateway.getServedRoute())));
         awaitRejoin(site);
     }
 

@@ -1,13 +1,12 @@
 package io.sitemirror.testbed.gateway;
 
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.util.stream.Stream;
-import java.util.ArrayList;
 import io.sitemirror.worker.runtime.DaemonThreads;
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.CooperativeStickyAssignor;
@@ -52,9 +52,10 @@ final class RunningGroup implements AutoCloseable {
         boolean isAvailable() {
             return switch (this) {
                 case CLASSIC, COOPERATIVE, KIP_848, ASSIGN -> true;
-                case KCAT -> "true".equals(System.getenv("CI"))
-                        || Stream.of(System.getenv("PATH").split(File.pathSeparator))
-                                .anyMatch(directory -> Files.isExecutable(Path.of(directory, "kcat")));
+                case KCAT ->
+                    "true".equals(System.getenv("CI"))
+                            || Stream.of(System.getenv("PATH").split(File.pathSeparator))
+                                    .anyMatch(directory -> Files.isExecutable(Path.of(directory, "kcat")));
                 default -> CLIENT_DIRECTORY != null;
             };
         }
@@ -134,9 +135,14 @@ final class RunningGroup implements AutoCloseable {
         closed = true;
         processes.forEach(process -> process.toHandle().destroy());
         for (Process process : processes) {
-            process.onExit().completeOnTimeout(process, 5, TimeUnit.SECONDS).join().toHandle().destroyForcibly();
+            process.onExit()
+                    .completeOnTimeout(process, 5, TimeUnit.SECONDS)
+                    .join()
+                    .toHandle()
+                    .destroyForcibly();
         }
-        terminations.forEach(termination -> termination.exceptionally(failure -> null).join());
+        terminations.forEach(
+                termination -> termination.exceptionally(failure -> null).join());
         processes.clear();
         terminations.clear();
     }
@@ -153,7 +159,8 @@ final class RunningGroup implements AutoCloseable {
                 processes.add(process);
                 member = () -> process.inputReader().lines().forEach(this::countValue);
             }
-            terminations.add(CompletableFuture.runAsync(member, task -> DaemonThreads.createThread(groupId, task).start()));
+            terminations.add(CompletableFuture.runAsync(
+                    member, task -> DaemonThreads.createThread(groupId, task).start()));
         }
     }
 
@@ -161,14 +168,22 @@ final class RunningGroup implements AutoCloseable {
     private List<String> createCommand() {
         String interval = Integer.toString(COMMIT_INTERVAL_MS);
         return switch (kind) {
-            case KCAT -> List.of(("kcat -u -E -q -X auto.offset.reset=latest -X check.crcs=true -X auto.commit.interval.ms=%s -b %s -G %s %s")
-                    .formatted(interval, bootstrapServers, groupId, topic).split(" "));
-            case LIBRDKAFKA, LIBRDKAFKA_KIP_848 -> List.of(
-                    CLIENT_DIRECTORY + "/python/bin/python",
-                    CLIENT_DIRECTORY + "/librdkafka_consumer.py",
-                    bootstrapServers, groupId, topic, interval,
-                    kind == Kind.LIBRDKAFKA ? "classic" : "consumer");
-            case KAFKAJS -> List.of("node", CLIENT_DIRECTORY + "/kafkajs-consumer.js", bootstrapServers, groupId, topic, interval);
+            case KCAT ->
+                List.of(
+                        "kcat -u -E -q -X auto.offset.reset=latest -X check.crcs=true -X auto.commit.interval.ms=%s -b %s -G %s %s"
+                                .formatted(interval, bootstrapServers, groupId, topic)
+                                .split(" "));
+            case LIBRDKAFKA, LIBRDKAFKA_KIP_848 ->
+                List.of(
+                        CLIENT_DIRECTORY + "/python/bin/python",
+                        CLIENT_DIRECTORY + "/librdkafka_consumer.py",
+                        bootstrapServers,
+                        groupId,
+                        topic,
+                        interval,
+                        kind == Kind.LIBRDKAFKA ? "classic" : "consumer");
+            case KAFKAJS ->
+                List.of("node", CLIENT_DIRECTORY + "/kafkajs-consumer.js", bootstrapServers, groupId, topic, interval);
             case SARAMA -> List.of(CLIENT_DIRECTORY + "/sarama_consumer", bootstrapServers, groupId, topic, interval);
             default -> List.of();
         };
@@ -176,12 +191,18 @@ final class RunningGroup implements AutoCloseable {
 
     private void runConsumer() {
         Map<String, Object> properties = new HashMap<>(Map.of(
-                "bootstrap.servers", bootstrapServers,
-                "group.id", groupId,
-                "group.protocol", kind == Kind.KIP_848 ? "consumer" : "classic",
-                "isolation.level", "read_committed",
-                "auto.offset.reset", "latest",
-                "auto.commit.interval.ms", COMMIT_INTERVAL_MS));
+                "bootstrap.servers",
+                bootstrapServers,
+                "group.id",
+                groupId,
+                "group.protocol",
+                kind == Kind.KIP_848 ? "consumer" : "classic",
+                "isolation.level",
+                "read_committed",
+                "auto.offset.reset",
+                "latest",
+                "auto.commit.interval.ms",
+                COMMIT_INTERVAL_MS));
         if (kind == Kind.COOPERATIVE) {
             properties.put("partition.assignment.strategy", CooperativeStickyAssignor.class.getName());
         }

@@ -25,7 +25,8 @@ class GatewayStartTest extends PositionScenario {
             .setGroup(GROUP)
             .setFormerSite(ORIGIN)
             .setMaxAgeMs(60_000)
-            .addTopics(GroupStartQuery.Topic.newBuilder().setName("north.orders").addPartitions(0));
+            .addTopics(
+                    GroupStartQuery.Topic.newBuilder().setName("north.orders").addPartitions(0));
 
     @BeforeEach
     void serveGateways() {
