@@ -26,6 +26,8 @@ import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.SaslAuthenticateRequestData;
+import org.apache.kafka.common.message.SaslHandshakeRequestData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -41,6 +43,7 @@ public final class ClientSession implements RequestHandler {
     private final ClassicGroupHandler classicGroups;
     private final ConsumerGroupHandler consumerGroups;
     private final ProduceHandler produces;
+    private final SaslRelay sasl;
     private boolean authenticated;
 
     public ClientSession(SessionContext context, boolean requiresSasl) {
@@ -58,6 +61,7 @@ public final class ClientSession implements RequestHandler {
         classicGroups = new ClassicGroupHandler(context, handover);
         consumerGroups = new ConsumerGroupHandler(context, handover);
         produces = new ProduceHandler(context);
+        sasl = new SaslRelay(context);
     }
 
     @Override
@@ -94,6 +98,11 @@ public final class ClientSession implements RequestHandler {
     }
 
     @Override
+    public boolean expectsBareToken() {
+        return sasl.expectsBareToken();
+    }
+
+    @Override
     public void close() {
         context.broker().close();
     }
@@ -125,7 +134,8 @@ public final class ClientSession implements RequestHandler {
             case INIT_PRODUCER_ID -> produces.initProducerId(request, (InitProducerIdRequestData) body);
             case HEARTBEAT -> classicGroups.sendHeartbeat(request, (HeartbeatRequestData) body);
             case LEAVE_GROUP -> classicGroups.leaveGroup(request, (LeaveGroupRequestData) body);
-            case SASL_HANDSHAKE, SASL_AUTHENTICATE -> context.forwardRequest(request, body);
+            case SASL_HANDSHAKE -> sasl.sendHandshake(request, (SaslHandshakeRequestData) body);
+            case SASL_AUTHENTICATE -> sasl.sendToken(request, (SaslAuthenticateRequestData) body);
             default -> throw new IllegalStateException("No handler exists for " + request.getApi());
         };
     }

@@ -1,6 +1,7 @@
 package io.sitemirror.gateway.api;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.sitemirror.gateway.log.PartitionLog;
 import io.sitemirror.gateway.numbering.Namespace;
@@ -15,6 +16,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
@@ -41,7 +43,7 @@ final class MetadataHandler {
 
     CompletableFuture<MetadataResponseData> fetchMetadata(Request request, MetadataRequestData body) {
         if (body.topics() == null || (request.getVersion() == 0 && body.topics().isEmpty())) {
-            return describeTopics(request, null);
+            return describeTopics(request, null).thenCompose(listing -> resolveIncompleteTopics(request, listing));
         }
         Set<String> names = new LinkedHashSet<>();
         List<MetadataResponseTopic> unknownIds = new ArrayList<>();
@@ -97,6 +99,28 @@ final class MetadataHandler {
                                         .toList());
         return context.broker()
                 .sendRequest(localRequest, LOCAL_VERSION, request.header().clientId());
+    }
+
+    /**
+     * A listing of all topics omits an origin that is hidden from the client just as one that was deleted. A request by name tells
+     * them apart. As on a broker, the result omits what the client may not describe.
+     */
+    private CompletableFuture<MetadataResponseData> resolveIncompleteTopics(
+            Request request, MetadataResponseData listing) {
+        Set<String> names = listing.topics().stream()
+                .filter(topic -> topic.errorCode() == Errors.LEADER_NOT_AVAILABLE.code())
+                .map(MetadataResponseTopic::name)
+                .collect(Collectors.toSet());
+        if (names.isEmpty()) {
+            return completedFuture(listing);
+        }
+        return describeTopics(request, names).thenApply(described -> {
+            listing.topics().removeIf(topic -> names.contains(topic.name()));
+            described.topics().stream()
+                    .filter(topic -> topic.errorCode() != Errors.TOPIC_AUTHORIZATION_FAILED.code())
+                    .forEach(topic -> listing.topics().add(topic.duplicate()));
+            return listing;
+        });
     }
 
     private List<String> listLocalTopics(String name) {

@@ -127,10 +127,7 @@ final class SupportedApis {
                     ? new InvalidRequestException(message)
                     : new UnsupportedVersionException(message);
         }
-        // After version 0 of the handshake, the client would send tokens that are not requests.
-        if (body == null
-                || request.getVersion() > maxVersion
-                || (api == ApiKeys.SASL_HANDSHAKE && request.getVersion() == 0)) {
+        if (body == null || request.getVersion() > maxVersion) {
             return new UnsupportedVersionException(
                     "The SiteMirror gateway does not support version " + request.getVersion() + " of " + api.name);
         }

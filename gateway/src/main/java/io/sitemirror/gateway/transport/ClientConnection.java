@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -20,6 +21,7 @@ import javax.net.ssl.SSLException;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.message.ResponseHeaderData;
+import org.apache.kafka.common.message.SaslAuthenticateResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -42,7 +44,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     /** What the connections of one gateway share. */
     record Shared(Limits limits, MemoryBudget heapBudget, ClientRegistry clients, Monitor monitor) {}
 
-    private record Exchange(Request request, Frame frame, CompletableFuture<Reply> reply) {}
+    private record Exchange(Request request, Frame frame, CompletableFuture<Reply> reply, boolean bareToken) {}
 
     private final ArrayDeque<Frame> queuedFrames = new ArrayDeque<>(2);
     private final ArrayDeque<Exchange> exchanges = new ArrayDeque<>(2);
@@ -198,9 +200,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
     private void startRequest(RequestHandler currentHandler) {
         ByteBuf content = queuedFrames.element().getContent();
+        boolean bareToken = currentHandler.expectsBareToken();
         Request request;
         try {
-            request = Request.parse(content.nioBuffer());
+            request = bareToken ? Request.wrapToken(ByteBufUtil.getBytes(content)) : Request.parse(content.nioBuffer());
         } catch (RuntimeException e) {
             closeConnection(new CloseException(
                     e instanceof RecordTooLargeException ? CloseReason.OVERSIZED : CloseReason.MALFORMED,
@@ -223,7 +226,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         } catch (RuntimeException e) {
             reply = failedFuture(e);
         }
-        exchanges.add(new Exchange(request, frame, reply));
+        exchanges.add(new Exchange(request, frame, reply, bareToken));
         reply.whenComplete((unused, failure) -> advanceRequests());
     }
 
@@ -247,14 +250,17 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
             if (reply.body() == null) {
                 return;
             }
-            ChannelFuture write = FrameWriter.writeFrame(
-                    channel,
-                    new ResponseHeaderData()
-                            .setCorrelationId(exchange.request().header().correlationId()),
-                    exchange.request().getApi().responseHeaderVersion(reply.version()),
-                    reply.body(),
-                    reply.version(),
-                    shared.monitor()::countResponse);
+            ChannelFuture write = exchange.bareToken()
+                    ? writeToken(((SaslAuthenticateResponseData) reply.body()).authBytes())
+                    : FrameWriter.writeFrame(
+                            channel,
+                            new ResponseHeaderData()
+                                    .setCorrelationId(
+                                            exchange.request().header().correlationId()),
+                            exchange.request().getApi().responseHeaderVersion(reply.version()),
+                            reply.body(),
+                            reply.version(),
+                            shared.monitor()::countResponse);
             startedWriteCount++;
             Reply writtenReply = reply;
             write.addListener(unused -> completeWrite(writtenReply, write.cause()));
@@ -267,6 +273,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
                 shared.heapBudget().release(exchange.request().heapBytes());
             }
         }
+    }
+
+    private ChannelFuture writeToken(byte[] token) {
+        return channel.writeAndFlush(
+                channel.alloc().ioBuffer().writeInt(token.length).writeBytes(token));
     }
 
     private void completeWrite(Reply reply, @Nullable Throwable failure) {

@@ -1,6 +1,7 @@
 package io.sitemirror.gateway.transport;
 
 import java.nio.ByteBuffer;
+import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.requests.RequestHeader;
@@ -29,6 +30,14 @@ public record Request(RequestHeader header, @Nullable ApiMessage body, long heap
         MeteredReader reader = new MeteredReader(buffer.position(buffer.position() + headerBuffer.position()));
         body.read(reader, header.apiVersion());
         return new Request(header, body, headerBytes + reader.getHeapBytes());
+    }
+
+    /** Returns the request that stands for a bare SASL token. */
+    static Request wrapToken(byte[] token) {
+        return new Request(
+                new RequestHeader(ApiKeys.SASL_AUTHENTICATE, (short) 0, "", 0),
+                new SaslAuthenticateRequestData().setAuthBytes(token),
+                token.length);
     }
 
     public ApiKeys getApi() {

@@ -23,5 +23,10 @@ public interface RequestHandler {
                 : failedFuture(new AuthenticationException("The client has not authenticated"));
     }
 
+    /** Returns whether the next frame is a SASL token without a header. It is passed as, and answered from, a SaslAuthenticate exchange. */
+    default boolean expectsBareToken() {
+        return false;
+    }
+
     void close();
 }

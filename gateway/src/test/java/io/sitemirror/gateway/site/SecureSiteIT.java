@@ -1,5 +1,6 @@
 package io.sitemirror.gateway.site;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -27,6 +28,7 @@ import io.sitemirror.worker.proto.GatewayAnswer;
 import io.sitemirror.worker.proto.GatewayQuery;
 import io.sitemirror.worker.route.Route;
 import io.sitemirror.worker.route.SiteSlots;
+import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -37,6 +39,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import javax.security.auth.callback.Callback;
+import javax.security.auth.callback.NameCallback;
+import javax.security.auth.callback.PasswordCallback;
+import javax.security.sasl.SaslClient;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -61,6 +67,8 @@ import org.apache.kafka.common.errors.GroupAuthorizationException;
 import org.apache.kafka.common.errors.SaslAuthenticationException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.message.SaslHandshakeRequestData;
 import org.apache.kafka.common.message.SaslHandshakeResponseData;
 import org.apache.kafka.common.network.ConnectionMode;
@@ -70,6 +78,7 @@ import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.common.security.auth.SecurityProtocol;
 import org.apache.kafka.common.security.plain.PlainLoginModule;
 import org.apache.kafka.common.security.scram.ScramLoginModule;
+import org.apache.kafka.common.security.scram.internals.ScramSaslClient;
 import org.apache.kafka.common.security.ssl.DefaultSslEngineFactory;
 import org.apache.kafka.common.security.ssl.SslFactory;
 import org.apache.kafka.common.serialization.StringDeserializer;
@@ -125,7 +134,7 @@ class SecureSiteIT {
         siteProperties = createProperties(
                 cluster.bootstrapServers(), "PLAIN", JaasUtils.KAFKA_PLAIN_ADMIN, JaasUtils.KAFKA_PLAIN_ADMIN_PASSWORD);
         admin = Admin.create(new HashMap<>(siteProperties));
-        admin.createTopics(Stream.of("open", "described", "secret")
+        admin.createTopics(Stream.of("open", "described", "secret", "partial", "north.partial")
                         .map(name -> new NewTopic(name, 1, (short) 1))
                         .toList())
                 .all()
@@ -137,6 +146,7 @@ class SecureSiteIT {
         admin.createAcls(List.of(
                         allowOperation(ResourceType.TOPIC, "open", AclOperation.ALL),
                         allowOperation(ResourceType.TOPIC, "described", AclOperation.DESCRIBE),
+                        allowOperation(ResourceType.TOPIC, "partial", AclOperation.READ),
                         allowOperation(ResourceType.GROUP, "billing", AclOperation.READ)))
                 .all()
                 .get();
@@ -175,7 +185,7 @@ class SecureSiteIT {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"described", "secret"})
+    @ValueSource(strings = {"described", "secret", "partial"})
     void aclsRefuseReadsWritesAndCommits(String topic) {
         TopicPartition partition = new TopicPartition(topic, 0);
         try (var producer = createProducer(createUserProperties(consumerPort + LISTENER_PORT_COUNT, PASSWORD));
@@ -209,13 +219,7 @@ class SecureSiteIT {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void incompleteSaslExchangeGetsNoAnswer(boolean sendsHandshake) throws Exception {
-        SslFactory tls = new SslFactory(ConnectionMode.CLIENT);
-        tls.configure(new ConfigDef().withClientSslSupport().parse(siteProperties));
-        Socket socket = ((DefaultSslEngineFactory) tls.sslEngineFactory())
-                .sslContext()
-                .getSocketFactory()
-                .createSocket("localhost", consumerPort);
-        try (RawClient client = new RawClient(socket)) {
+        try (RawClient client = connectRawClient()) {
             if (sendsHandshake) {
                 assertThat(client.sendRequest(
                                         new SaslHandshakeRequestData().setMechanism("SCRAM-SHA-256"),
@@ -258,6 +262,49 @@ class SecureSiteIT {
                     .allSatisfy(result -> assertThatThrownBy(result::get)
                             .hasMessageContaining("The SiteMirror gateway does not support"));
         }
+    }
+
+    @Test
+    void clientWithTheFirstHandshakeVersionExchangesBareTokens() throws Exception {
+        try (RawClient client = connectRawClient()) {
+            client.sendRequest(
+                    new SaslHandshakeRequestData().setMechanism("SCRAM-SHA-256"), 0, SaslHandshakeResponseData.class);
+            SaslClient scram = new ScramSaslClient(
+                    org.apache.kafka.common.security.scram.internals.ScramMechanism.SCRAM_SHA_256, callbacks -> {
+                        for (Callback callback : callbacks) {
+                            if (callback instanceof NameCallback name) {
+                                name.setName(USER);
+                            } else if (callback instanceof PasswordCallback password) {
+                                password.setPassword(PASSWORD.toCharArray());
+                            }
+                        }
+                    });
+            byte[] token = scram.evaluateChallenge(new byte[0]);
+            while (!scram.isComplete()) {
+                token = scram.evaluateChallenge(client.exchangeToken(token));
+            }
+
+            assertThat(client.sendRequest(new MetadataRequestData().setTopics(null), 12, MetadataResponseData.class)
+                            .topics())
+                    .extracting(MetadataResponseTopic::name)
+                    .containsExactlyInAnyOrder("open", "described");
+        }
+        try (RawClient client = connectRawClient()) {
+            client.sendRequest(
+                    new SaslHandshakeRequestData().setMechanism("PLAIN"), 0, SaslHandshakeResponseData.class);
+            assertThatThrownBy(() -> client.exchangeToken(("\0" + USER + "\0wrong").getBytes(UTF_8)))
+                    .isInstanceOf(IOException.class);
+        }
+    }
+
+    private static RawClient connectRawClient() throws IOException {
+        SslFactory tls = new SslFactory(ConnectionMode.CLIENT);
+        tls.configure(new ConfigDef().withClientSslSupport().parse(siteProperties));
+        Socket socket = ((DefaultSslEngineFactory) tls.sslEngineFactory())
+                .sslContext()
+                .getSocketFactory()
+                .createSocket("localhost", consumerPort);
+        return new RawClient(socket);
     }
 
     private static void startGateway() throws Exception {

@@ -61,6 +61,15 @@ public final class RawClient implements AutoCloseable {
                 .data());
     }
 
+    /** Sends a frame without a header, and returns the next frame. */
+    public byte[] exchangeToken(byte[] token) throws IOException {
+        writeBytes(ByteBuffer.allocate(Integer.BYTES + token.length)
+                .putInt(token.length)
+                .put(token)
+                .array());
+        return input.readNBytes(input.readInt());
+    }
+
     /** Discards the input until the peer closes the connection, and returns its size. */
     public long awaitClose() throws IOException {
         long byteCount = 0;
