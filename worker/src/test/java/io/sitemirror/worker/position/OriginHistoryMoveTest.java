@@ -149,10 +149,7 @@ class OriginHistoryMoveTest {
 
         runConsumer(north, endIndex);
 
-        KnownBug.expectFailure(
-                "raised-start-in-replacement",
-                "but was: " + endIndex,
-                () -> assertThat(fetchIndex(east)).isEqualTo(endIndex - 15));
+        assertThat(fetchIndex(east)).isEqualTo(endIndex - 15);
     }
 
     @Test

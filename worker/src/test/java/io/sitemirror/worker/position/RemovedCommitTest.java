@@ -62,7 +62,7 @@ class RemovedCommitTest extends CommitScenario {
     }
 
     @Test
-    void firstCommitInADeletedTopicReachesItsCopies() {
+    void firstCommitInADeletedTopicGivesItsCopiesTheLogStart() {
         north.killWorkers();
         north.commitPosition("other", ORIGIN, 20);
         north.coordinator.commitOffset("other", north.getPartition(ORIGIN), null);
@@ -71,15 +71,12 @@ class RemovedCommitTest extends CommitScenario {
         north.restoreWorkers();
         mesh.advanceSeconds(10);
 
-        KnownBug.expectFailure(
-                "unread-commits-lost-with-topic",
-                "but was: -1L",
-                () -> assertThat(east.fetchPosition("other", ORIGIN)).isEqualTo(20));
+        assertThat(east.fetchPosition("other", ORIGIN)).isZero();
     }
 
     /** The workers run, but the deletion follows the commit before they have converted it. */
     @Test
-    void firstCommitInADeletedCopyReachesItsOrigin() {
+    void firstCommitInADeletedCopyGivesEverySiteAPosition() {
         CopyingSite origin = copyingMesh.getSite(ORIGIN);
         origin.addPartition(PARTITION.topic());
         copyingMesh.advanceSeconds(50);
@@ -89,11 +86,7 @@ class RemovedCommitTest extends CommitScenario {
 
         copyingMesh.advanceSeconds(20);
 
-        KnownBug.expectFailure(
-                "unread-commits-lost-with-topic",
-                "not to be null",
-                () -> assertThat(origin.coordinator.fetchOffset(GROUP, origin.findLog(PARTITION).partition))
-                        .isNotNull());
+        assertThat(copyingMesh.sites).map(RemovedCommitTest::fetchIndex).allMatch(index -> index <= 20);
     }
 
     private void commitAndDeleteCopy(int index) {

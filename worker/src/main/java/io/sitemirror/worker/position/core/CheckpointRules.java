@@ -1,5 +1,6 @@
 package io.sitemirror.worker.position.core;
 
+import org.apache.kafka.common.Uuid;
 import io.sitemirror.worker.position.core.Position.Flag;
 import io.sitemirror.worker.position.core.Position.State;
 import java.util.List;
@@ -22,8 +23,11 @@ final class CheckpointRules {
             position.lineage = version.lineage();
             update.requireStore(position);
         }
-        Progress progress = converted.progress();
-        if (progress == null) {
+        if (position.topicId == null) {
+  // The commit was one in a deleted topic, so the next check finds a replacement.
+  position.topicId = Uuid.ZERO_UUID;
+}
+Progress progress = converted.progress(); if (progress == null) {
             if (commit.kind() == PendingCommit.Kind.POSSIBLY_FOREIGN && latest) {
                 TranslationRules.markOutdated(position);
             }

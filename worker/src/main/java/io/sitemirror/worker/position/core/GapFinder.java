@@ -42,9 +42,8 @@ final class GapFinder {
         String site = group.settings.site();
         Checkpoint own = position.listCheckpoints(site).stream().findFirst().orElse(null);
         List<Checkpoint> previous = current.stream()
-                .filter(checkpoint -> !checkpoint.version().seed())
-                .toList();
-        Progress converted = log.convertCommit(
+                .filter(checkpoint -> !checkpoint.version().seed()).map(this::markLostTail).toList();
+Progress converted = log.convertCommit(
                 offset,
                 commit.leaderEpoch(),
                 commit.timestampMs(),
@@ -77,7 +76,13 @@ final class GapFinder {
         return result == null ? null : result.withOffset(converted.position().offset());
     }
 
-    /** A group without a commit has not read the former incarnations of an origin topic that is younger than the group. */
+    /** A copy marks its own commits in a lost tail. At the origin only the history IDs show that a commit is in one. */
+private Checkpoint markLostTail(Checkpoint checkpoint) {
+  Progress progress = checkpoint.progress();
+  OriginGap tail = topic.originSite().equals(group.settings.site()) ? new OriginGap(progress.position(), log.findRetainedEnd(progress)) : null;
+  return tail == null || !tail.isLostTail() ? checkpoint : checkpoint.withProgress(progress.withGaps(progress.listGaps()).markLostTail(List.of(tail)));
+}
+/** A group without a commit has not read the former incarnations of an origin topic that is younger than the group. */
     private List<Progress> listFormerTopicStarts() {
         boolean younger = position.hasFlag(Flag.TOPIC_REPLACED)
                 || log.getCreationTimeMs() > group.local.startTimeMs + group.settings.activityTimeoutMs();

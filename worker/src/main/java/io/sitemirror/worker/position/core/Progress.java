@@ -136,7 +136,7 @@ public record Progress(
         return listGaps().stream().anyMatch(OriginGap::isLostTail) && !isInLostTail();
     }
 
-    private Progress withGaps(@Nullable List<OriginGap> newGaps) {
+    Progress withGaps(@Nullable List<OriginGap> newGaps) {
         return new Progress(position, historyId, exact, newGaps, staleEpoch);
     }
 }
