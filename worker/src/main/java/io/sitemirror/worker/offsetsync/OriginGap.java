@@ -27,8 +27,8 @@ public record OriginGap(OriginPosition start, OriginPosition end) {
         return start.topicId().equals(end.topicId()) && end.leaderEpoch() >= 0 && end.offset() <= start.offset();
     }
 
-    boolean containsLoss(OriginGap loss) {
-        return isRetentionLoss()
+    /** A loss that starts in an earlier leader epoch at a higher offset is one in a lost tail. */
+boolean containsLoss(OriginGap loss) { return isRetentionLoss() && (loss.start.leaderEpoch() < 0 || loss.start.leaderEpoch() >= start.leaderEpoch())
                 && end.topicId().equals(loss.end.topicId())
                 && start.offset() <= loss.start.offset()
                 && loss.end.offset() <= end.offset();

@@ -63,7 +63,8 @@ Progress converted = log.convertCommit(
         if (previous.isEmpty() || (isForwardReset(converted, previous) && offset > log.findLogStart())) {
             return converted;
         }
-        // Between two local commits, a consumer may have read the deleted records.
+        previous = previous.stream().map(checkpoint -> leaveReusedEpoch(checkpoint, converted)).toList();
+// Between two local commits, a consumer may have read the deleted records.
         boolean continuesOwn = own != null
                 && previous.contains(own)
                 && !position.hasFlag(Flag.RAISED)
@@ -81,6 +82,15 @@ private Checkpoint markLostTail(Checkpoint checkpoint) {
   Progress progress = checkpoint.progress();
   OriginGap tail = topic.originSite().equals(group.settings.site()) ? new OriginGap(progress.position(), log.findRetainedEnd(progress)) : null;
   return tail == null || !tail.isLostTail() ? checkpoint : checkpoint.withProgress(progress.withGaps(progress.listGaps()).markLostTail(List.of(tail)));
+}
+/** Moves a checkpoint in a lost tail to the point of divergence if {@code converted} may have the same coordinates. */
+private Checkpoint leaveReusedEpoch(Checkpoint checkpoint, Progress converted) {
+  Progress progress = checkpoint.progress();
+  OriginPosition retainedEnd = log.findRetainedEnd(progress);
+  boolean reused = retainedEnd.offset() < progress.position().offset()
+     && converted.position().leaderEpoch() <= progress.position().leaderEpoch()
+     && log.findRetainedEnd(converted).equals(converted.position());
+  return reused ? checkpoint.withProgress(progress.withPosition(retainedEnd)) : checkpoint;
 }
 /** A group without a commit has not read the former incarnations of an origin topic that is younger than the group. */
     private List<Progress> listFormerTopicStarts() {
@@ -200,8 +210,7 @@ private Checkpoint markLostTail(Checkpoint checkpoint) {
         List<OriginPosition> starts = new ArrayList<>();
         previous.stream().filter(checkpoint -> isStartOfRun(checkpoint, own)).forEach(checkpoint -> {
             checkpoint.progress().listGaps().stream()
-                    .filter(gap -> !gap.start().topicId().equals(gap.end().topicId()))
-                    .forEach(gap -> starts.add(gap.start()));
+                    .filter(gap -> gap.isLostTail() || !gap.start().topicId().equals(gap.end().topicId())).forEach(gap -> starts.add(gap.start()));
             starts.add(checkpoint.progress().position());
         });
         for (OriginGap gap : converted.listGaps()) {

@@ -168,7 +168,7 @@ public final class OffsetPlanner {
             return null;
         }
         boolean confirmed = position.hasFlag(Flag.CONFIRMED)
-                && position.hasFlag(Flag.RAISED) == (kind == LocalPosition.Kind.RAISED)
+                && position.hasFlag(Flag.RAISED) == translation.mayBeRaised()
                 && position.plannedLineage == null
                 && position.lineage.equals(translation.lineage())
                 && position.hasFlag(Flag.REACHED) == translation.reached()

@@ -28,7 +28,11 @@ public record Translation(
         return checkpoint == null ? "" : checkpoint.getSite();
     }
 
-    public TranslationState getState() {
+    /** Returns whether the offset may be the log start instead of the first unread record. */
+boolean mayBeRaised() {
+  return local.kind() == LocalPosition.Kind.RAISED || local.kind() == LocalPosition.Kind.DIVERGED;
+}
+public TranslationState getState() {
         if (checkpoint == null || checkpoint.version().seed()) {
             return TranslationState.SEEDED;
         }

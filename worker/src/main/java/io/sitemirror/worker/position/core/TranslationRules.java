@@ -73,7 +73,7 @@ final class TranslationRules {
                 ? null
                 : translation.unclamped();
         position.setFlag(Flag.CONFIRMED, true);
-        position.setFlag(Flag.RAISED, translation.local().kind() == LocalPosition.Kind.RAISED);
+        position.setFlag(Flag.RAISED, translation.mayBeRaised());
         position.setFlag(Flag.REACHED, translation.reached());
         position.clearFlags(Flag.UNEXPLAINED_REWIND, Flag.PROVISIONAL);
         position.overlap = null;
