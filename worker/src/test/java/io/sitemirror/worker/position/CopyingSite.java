@@ -1,5 +1,6 @@
 package io.sitemirror.worker.position;
 
+import io.sitemirror.worker.kafka.LeaderEpochs;
 import com.google.protobuf.ByteString;
 import io.sitemirror.client.ClampedPosition;
 import io.sitemirror.client.OriginPartition;
@@ -42,7 +43,10 @@ final class CopyingSite extends AbstractSite {
     /** The configs of the origin topics to which a partition is added. */
     Map<String, String> topicConfigs = Map.of();
 
-    /** Whether a new stream starts at its origin's log start, instead of at offset 0 with a loss. */
+    /** Applies to the partitions that are created from now on. */
+LeaderEpochs.ElectionPolicy electionPolicy = LeaderEpochs.ElectionPolicy.SINGLE_REPLICA;
+
+/** Whether a new stream starts at its origin's log start, instead of at offset 0 with a loss. */
     boolean feedStartsAtLogStart;
 
     /** Whether a stream reports a divergence if its position is beyond the end of its leader epoch. */
@@ -257,7 +261,8 @@ final class CopyingSite extends AbstractSite {
                     cluster.createTopic(partition.topic(), 1);
                 }
                 cluster.increasePartitionCount(partition.topic(), partitionCount);
-                return new NumberedLog(partition, cluster.getLog(partition), mesh.simulation);
+                cluster.getLog(partition).setElectionPolicy(electionPolicy);
+return new NumberedLog(partition, cluster.getLog(partition), mesh.simulation);
             });
         }
         return logs.get(new OriginPartition(originSite, topic, 0)).log.getTopicId();

@@ -63,7 +63,7 @@ Progress converted = log.convertCommit(
         if (previous.isEmpty() || (isForwardReset(converted, previous) && offset > log.findLogStart())) {
             return converted;
         }
-        previous = previous.stream().map(checkpoint -> leaveReusedEpoch(checkpoint, converted)).toList();
+        previous = previous.stream().map(checkpoint -> leaveLostTail(checkpoint, converted)).toList();
 // Between two local commits, a consumer may have read the deleted records.
         boolean continuesOwn = own != null
                 && previous.contains(own)
@@ -83,14 +83,18 @@ private Checkpoint markLostTail(Checkpoint checkpoint) {
   OriginGap tail = topic.originSite().equals(group.settings.site()) ? new OriginGap(progress.position(), log.findRetainedEnd(progress)) : null;
   return tail == null || !tail.isLostTail() ? checkpoint : checkpoint.withProgress(progress.withGaps(progress.listGaps()).markLostTail(List.of(tail)));
 }
-/** Moves a checkpoint in a lost tail to the point of divergence if {@code converted} may have the same coordinates. */
-private Checkpoint leaveReusedEpoch(Checkpoint checkpoint, Progress converted) {
+/**
+ * Moves a checkpoint in a lost tail to the point of divergence, unless the leader epochs and gaps of {@code converted} tell
+ * that tail from its replacement.
+ */
+private Checkpoint leaveLostTail(Checkpoint checkpoint, Progress converted) {
   Progress progress = checkpoint.progress();
   OriginPosition retainedEnd = log.findRetainedEnd(progress);
-  boolean reused = retainedEnd.offset() < progress.position().offset()
-     && converted.position().leaderEpoch() <= progress.position().leaderEpoch()
-     && log.findRetainedEnd(converted).equals(converted.position());
-  return reused ? checkpoint.withProgress(progress.withPosition(retainedEnd)) : checkpoint;
+  boolean distinguished = converted.position().leaderEpoch() > progress.position().leaderEpoch() && converted.followsLostTail();
+  if (retainedEnd.offset() >= progress.position().offset() || distinguished || !log.findRetainedEnd(converted).equals(converted.position())) {
+    return checkpoint;
+  }
+  return checkpoint.withProgress(progress.withPosition(retainedEnd).withGaps(Selection.filter(progress.listGaps(), gap -> !gap.isLostTail())));
 }
 /** A group without a commit has not read the former incarnations of an origin topic that is younger than the group. */
     private List<Progress> listFormerTopicStarts() {
