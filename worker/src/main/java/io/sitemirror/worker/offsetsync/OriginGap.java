@@ -28,7 +28,9 @@ public record OriginGap(OriginPosition start, OriginPosition end) {
     }
 
     /** A loss that starts in an earlier leader epoch at a higher offset is one in a lost tail. */
-boolean containsLoss(OriginGap loss) { return isRetentionLoss() && (loss.start.leaderEpoch() < 0 || loss.start.leaderEpoch() >= start.leaderEpoch())
+    boolean containsLoss(OriginGap loss) {
+        return isRetentionLoss()
+                && (loss.start.leaderEpoch() < 0 || loss.start.leaderEpoch() >= start.leaderEpoch())
                 && end.topicId().equals(loss.end.topicId())
                 && start.offset() <= loss.start.offset()
                 && loss.end.offset() <= end.offset();

@@ -61,7 +61,14 @@ class CompactedTopicMoveTest {
         private void produceRecords() {
             for (int count = 0; count < 10; count++) {
                 int key = mesh.random.nextInt(KEY_COUNT);
-                getLog(origin).log.appendRecords(List.of(new LogRecord(0, mesh.simulation.getCurrentTimeMillis(), encodeNumber(key), encodeNumber(keys.size()), new Header[0])));
+                getLog(origin)
+                        .log
+                        .appendRecords(List.of(new LogRecord(
+                                0,
+                                mesh.simulation.getCurrentTimeMillis(),
+                                encodeNumber(key),
+                                encodeNumber(keys.size()),
+                                new Header[0])));
                 keys.add(key);
             }
         }
@@ -78,17 +85,24 @@ class CompactedTopicMoveTest {
         private void consumeRecords(CopyingSite site) {
             NumberedLog log = getLog(site);
             long startOffset = site.coordinator.fetchOffset(GROUP, log.partition) == null ? 0 : fetchOffset(site);
-            List<LogRecord> records = log.log.getRecordHistory().stream().filter(record -> record.offset() >= startOffset).limit(mesh.random.nextInt(1, 5)).toList();
+            List<LogRecord> records = log.log.getRecordHistory().stream()
+                    .filter(record -> record.offset() >= startOffset)
+                    .limit(mesh.random.nextInt(1, 5))
+                    .toList();
             records.forEach(record -> processedRecords.set(NumberedLog.decodeIndex(record)));
-            site.coordinator.commitOffset(GROUP, log.partition, new OffsetAndMetadata(records.get(records.size() - 1).offset() + 1, Optional.of(0), ""));
+            site.coordinator.commitOffset(
+                    GROUP,
+                    log.partition,
+                    new OffsetAndMetadata(records.get(records.size() - 1).offset() + 1, Optional.of(0), ""));
         }
 
         private void assertNoSkip(CopyingSite site) {
             long offset = fetchOffset(site);
-            assertThat(getLog(site).log.getRecordHistory()).as("records at %s, whose offset is %d", site, offset)
-                .filteredOn(record -> record.offset() < offset)
-                .map(NumberedLog::decodeIndex)
-                .allMatch(index -> processedRecords.get(index) || supersededRecords.get(index));
+            assertThat(getLog(site).log.getRecordHistory())
+                    .as("records at %s, whose offset is %d", site, offset)
+                    .filteredOn(record -> record.offset() < offset)
+                    .map(NumberedLog::decodeIndex)
+                    .allMatch(index -> processedRecords.get(index) || supersededRecords.get(index));
             assertThat(offset).as("offset at %s", site).isPositive();
         }
 

@@ -25,30 +25,30 @@ class ConcurrentRewindTest extends CommitScenario {
     }
 
     @Test
-void resetOfASubscribingGroupToTheTranslatedOffsetIsARewind() {
-  runConsumer(north, ORIGIN, 200);
-  mesh.isolateSite(east);
-  runConsumer(north, ORIGIN, 900);
+    void resetOfASubscribingGroupToTheTranslatedOffsetIsARewind() {
+        runConsumer(north, ORIGIN, 200);
+        mesh.isolateSite(east);
+        runConsumer(north, ORIGIN, 900);
 
-  commitWithoutLeaderEpoch(east, 200);
-  mesh.restoreAll();
-  mesh.advanceSeconds(15);
+        commitWithoutLeaderEpoch(east, 200);
+        mesh.restoreAll();
+        mesh.advanceSeconds(15);
 
-  assertPositions(200, 200, 200);
-}
+        assertPositions(200, 200, 200);
+    }
 
-/** The reset resembles an advance until the other site's commit shows that the group has leader epochs. */
-@Test
-void resetDirectlyAfterACommitWithoutALeaderEpochIsARewind() {
-  north.coordinator.resetOffset(NEW_GROUP, north.getPartition(ORIGIN), 10);
-  mesh.advanceSeconds(3);
-  north.coordinator.resetOffset(NEW_GROUP, north.getPartition(ORIGIN), 20);
-  east.commitPosition(NEW_GROUP, ORIGIN, 900);
-  mesh.advanceSeconds(15);
+    /** The reset resembles an advance until the other site's commit shows that the group has leader epochs. */
+    @Test
+    void resetDirectlyAfterACommitWithoutALeaderEpochIsARewind() {
+        north.coordinator.resetOffset(NEW_GROUP, north.getPartition(ORIGIN), 10);
+        mesh.advanceSeconds(3);
+        north.coordinator.resetOffset(NEW_GROUP, north.getPartition(ORIGIN), 20);
+        east.commitPosition(NEW_GROUP, ORIGIN, 900);
+        mesh.advanceSeconds(15);
 
-  assertNewGroupPositions(20, 20, 20);
-}
-/** A consumer that has read nothing commits its start offset without a leader epoch. */
+        assertNewGroupPositions(20, 20, 20);
+    }
+    /** A consumer that has read nothing commits its start offset without a leader epoch. */
     @Test
     void forwardResetAfterAnIdleRunOfAnAssignGroupIsARewind() {
         commitWithoutLeaderEpoch(east, 100);

@@ -1,10 +1,10 @@
 package io.sitemirror.worker.position;
 
-import io.sitemirror.worker.kafka.LeaderEpochs;
 import com.google.protobuf.ByteString;
 import io.sitemirror.client.ClampedPosition;
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.kafka.LeaderEpochs;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.offsetsync.OriginHistories;
@@ -44,9 +44,9 @@ final class CopyingSite extends AbstractSite {
     Map<String, String> topicConfigs = Map.of();
 
     /** Applies to the partitions that are created from now on. */
-LeaderEpochs.ElectionPolicy electionPolicy = LeaderEpochs.ElectionPolicy.SINGLE_REPLICA;
+    LeaderEpochs.ElectionPolicy electionPolicy = LeaderEpochs.ElectionPolicy.SINGLE_REPLICA;
 
-/** Whether a new stream starts at its origin's log start, instead of at offset 0 with a loss. */
+    /** Whether a new stream starts at its origin's log start, instead of at offset 0 with a loss. */
     boolean feedStartsAtLogStart;
 
     /** Whether a stream reports a divergence if its position is beyond the end of its leader epoch. */
@@ -262,7 +262,7 @@ LeaderEpochs.ElectionPolicy electionPolicy = LeaderEpochs.ElectionPolicy.SINGLE_
                 }
                 cluster.increasePartitionCount(partition.topic(), partitionCount);
                 cluster.getLog(partition).setElectionPolicy(electionPolicy);
-return new NumberedLog(partition, cluster.getLog(partition), mesh.simulation);
+                return new NumberedLog(partition, cluster.getLog(partition), mesh.simulation);
             });
         }
         return logs.get(new OriginPartition(originSite, topic, 0)).log.getTopicId();

@@ -23,7 +23,10 @@ final class HistorySimulation {
     enum Episode {
         RECREATED_TOPIC,
         LOST_TAIL,
-        RESTORED_SITE, DELETED_GROUP, RAISED_START }
+        RESTORED_SITE,
+        DELETED_GROUP,
+        RAISED_START
+    }
 
     final CopyingMesh mesh;
     private final Random random;
@@ -68,7 +71,7 @@ final class HistorySimulation {
                 case LOST_TAIL -> loseTail();
                 case RESTORED_SITE -> restoreSite(random.nextBoolean() ? origin : mesh.drawSite(null));
                 case DELETED_GROUP -> deleteGroup();
-case RAISED_START -> deleteUnreadRecords(mesh.drawSite(activeSite));
+                case RAISED_START -> deleteUnreadRecords(mesh.drawSite(activeSite));
             }
             moveGroup();
         }
@@ -169,17 +172,17 @@ case RAISED_START -> deleteUnreadRecords(mesh.drawSite(activeSite));
     }
 
     /** Lets retention overtake the stopped group at {@code target}, and then moves it there. */
-private void deleteUnreadRecords(CopyingSite target) {
-  group.stopConsumer(activeSite, false);
-  endFaults(12);
-  for (NumberedLog log : target.getLogs().values()) {
-    log.log.deleteRecordsBefore(log.log.getEndOffset() - random.nextInt(4, 10));
-    mesh.traceEvent("{}: {} starts at offset {}", target, log.partition, log.log.getStartOffset());
-  }
-  advanceSeconds(7);
-  moveGroup(target);
-}
-/** The records that a trial reads at a cut-off site do not count as processed, and its offsets are deleted. */
+    private void deleteUnreadRecords(CopyingSite target) {
+        group.stopConsumer(activeSite, false);
+        endFaults(12);
+        for (NumberedLog log : target.getLogs().values()) {
+            log.log.deleteRecordsBefore(log.log.getEndOffset() - random.nextInt(4, 10));
+            mesh.traceEvent("{}: {} starts at offset {}", target, log.partition, log.log.getStartOffset());
+        }
+        advanceSeconds(7);
+        moveGroup(target);
+    }
+    /** The records that a trial reads at a cut-off site do not count as processed, and its offsets are deleted. */
     private void runTrial(CopyingSite site) {
         endFaults(10);
         group.stopConsumer(activeSite, false);

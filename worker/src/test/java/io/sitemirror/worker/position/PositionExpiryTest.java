@@ -77,21 +77,22 @@ class PositionExpiryTest extends PositionScenario {
     }
 
     /** Kafka expires all offsets of an empty classic group by the time at which its last member left. */
-@Test
-void recentTranslationThatExpiresWithItsEmptyGroupIsRestored() {
-  north.workers.forEach(worker -> worker.mirror.setOffsetRetention(Duration.ofMinutes(1)));
-  north.joinGroup(GROUP, List.of(ORIGIN));
-  commitAndWait(north, 110);
-  north.leaveGroup(GROUP);
-  for (long offset = 120; offset <= 420; offset += 10) {
-    commitAndWait(east, offset);
-  }
+    @Test
+    void recentTranslationThatExpiresWithItsEmptyGroupIsRestored() {
+        north.workers.forEach(worker -> worker.mirror.setOffsetRetention(Duration.ofMinutes(1)));
+        north.joinGroup(GROUP, List.of(ORIGIN));
+        commitAndWait(north, 110);
+        north.leaveGroup(GROUP);
+        for (long offset = 120; offset <= 420; offset += 10) {
+            commitAndWait(east, offset);
+        }
 
-  removeAndWait(north);
+        removeAndWait(north);
 
-  assertPositions(420, 420, 420);
-}
-private void removeAndWait(SimulatedSite site) {
+        assertPositions(420, 420, 420);
+    }
+
+    private void removeAndWait(SimulatedSite site) {
         site.coordinator.commitOffset(GROUP, site.getPartition(ORIGIN), null);
         mesh.advanceSeconds(2);
     }

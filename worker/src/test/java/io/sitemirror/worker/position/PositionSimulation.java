@@ -1,7 +1,7 @@
 package io.sitemirror.worker.position;
 
-import io.sitemirror.worker.kafka.LeaderEpochs;
 import io.sitemirror.worker.config.MirrorConfig;
+import io.sitemirror.worker.kafka.LeaderEpochs;
 import io.sitemirror.worker.position.session.ShardId;
 import io.sitemirror.worker.testing.SimulatedLog;
 import io.sitemirror.worker.testing.TestConfigs;
@@ -71,9 +71,9 @@ final class PositionSimulation {
                 .toList();
         activeSite = mesh.drawSite(null);
         for (CopyingSite site : mesh.sites) {
-// A failed broker's partitions get a leader among their other replicas, and no election loses a record.
-site.electionPolicy = LeaderEpochs.ElectionPolicy.CLEAN_ONLY;
-site.coordinator.listener = (commit, logOffset, replacesOffset) -> groups.stream()
+            // A failed broker's partitions get a leader among their other replicas, and no election loses a record.
+            site.electionPolicy = LeaderEpochs.ElectionPolicy.CLEAN_ONLY;
+            site.coordinator.listener = (commit, logOffset, replacesOffset) -> groups.stream()
                     .filter(group -> group.name.equals(commit.group()))
                     .forEach(group -> group.checker.checkTranslation(site, commit, logOffset, replacesOffset));
         }

@@ -142,7 +142,9 @@ final class ReadingGroup {
     void restartConsumer(CopyingSite site) {
         site.getLogs()
                 .values()
-                .forEach(log -> log.log.getRecordHistory().stream().filter(record -> record.offset() >= log.log.getStartOffset()).forEach(record -> completedRecords.clear(NumberedLog.decodeIndex(record))));
+                .forEach(log -> log.log.getRecordHistory().stream()
+                        .filter(record -> record.offset() >= log.log.getStartOffset())
+                        .forEach(record -> completedRecords.clear(NumberedLog.decodeIndex(record))));
         startConsumer(site);
     }
 
@@ -262,7 +264,9 @@ final class ReadingGroup {
     private void checkRecords(Oracle oracle, CopyingSite site, NumberedLog log, long offset, BitSet expected) {
         List<Long> skippedOffsets = new ArrayList<>();
         for (LogRecord record : log.log.getRecordHistory()) {
-            if (record.offset() >= log.log.getStartOffset() && record.offset() < offset && !expected.get(NumberedLog.decodeIndex(record))) {
+            if (record.offset() >= log.log.getStartOffset()
+                    && record.offset() < offset
+                    && !expected.get(NumberedLog.decodeIndex(record))) {
                 skippedOffsets.add(record.offset());
             }
         }
@@ -278,7 +282,9 @@ final class ReadingGroup {
         Cursor cursor = readCursor(site, log);
         mesh.traceEvent("{}: start {} at offset {}", site, log.partition, cursor.offset);
         log.log.getRecordHistory().stream()
-                .filter(record -> record.offset() >= log.log.getStartOffset() && record.offset() < cursor.offset && logChangeNanos.containsKey(site))
+                .filter(record -> record.offset() >= log.log.getStartOffset()
+                        && record.offset() < cursor.offset
+                        && logChangeNanos.containsKey(site))
                 .forEach(record -> markProcessed(NumberedLog.decodeIndex(record)));
         return cursor;
     }
@@ -298,9 +304,9 @@ final class ReadingGroup {
         if (commit != null && commit.offset() >= 0) {
             cursor.offset = commit.offset();
             cursor.leaderEpoch = commit.leaderEpoch();
-            }
-validateCursor(log.log, cursor);
-return cursor;
+        }
+        validateCursor(log.log, cursor);
+        return cursor;
     }
 
     /** Moves {@code cursor} to the end of its leader epoch after a truncation, or to the log start if it is out of range. */
@@ -312,7 +318,8 @@ return cursor;
                 cursor.leaderEpoch = end.leaderEpoch();
             }
         }
-        if (cursor.offset > log.getEndOffset() || cursor.offset < log.getStartOffset()) { cursor.offset = log.getStartOffset();
+        if (cursor.offset > log.getEndOffset() || cursor.offset < log.getStartOffset()) {
+            cursor.offset = log.getStartOffset();
             cursor.leaderEpoch = -1;
         }
     }

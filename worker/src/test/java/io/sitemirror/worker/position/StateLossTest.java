@@ -652,18 +652,18 @@ class StateLossTest extends CommitScenario {
         assertPositions(30, 30, 30);
     }
 
-/** Leader epoch 1 began at offset 200, and the backup has all of its records. */
-@Test
-void restoredOriginRegainsItsCommitOfALaterLeaderEpoch() {
-  Backup backup = commitAndBackUp(north, 200);
-  north.originLeaderEpoch = 1;
-  north.firstEpochEndOffset = 200;
-  commitAndWait(north, 900);
+    /** Leader epoch 1 began at offset 200, and the backup has all of its records. */
+    @Test
+    void restoredOriginRegainsItsCommitOfALaterLeaderEpoch() {
+        Backup backup = commitAndBackUp(north, 200);
+        north.originLeaderEpoch = 1;
+        north.firstEpochEndOffset = 200;
+        commitAndWait(north, 900);
 
-  restoreBackup(backup);
+        restoreBackup(backup);
 
-  assertPositions(900, 900, 900);
-}
+        assertPositions(900, 900, 900);
+    }
 
     @Test
     void restoredOriginWhoseBackupHasATranslationRegainsItsLaterCommit() {

@@ -1,9 +1,9 @@
 package io.sitemirror.worker.position.core;
 
-import org.apache.kafka.common.Uuid;
 import io.sitemirror.worker.position.core.Position.Flag;
 import io.sitemirror.worker.position.core.Position.State;
 import java.util.List;
+import org.apache.kafka.common.Uuid;
 
 /** Turns converted commits into this site's checkpoints. */
 final class CheckpointRules {
@@ -24,10 +24,11 @@ final class CheckpointRules {
             update.requireStore(position);
         }
         if (position.topicId == null) {
-  // The commit was one in a deleted topic, so the next check finds a replacement.
-  position.topicId = Uuid.ZERO_UUID;
-}
-Progress progress = converted.progress(); if (progress == null) {
+            // The commit was one in a deleted topic, so the next check finds a replacement.
+            position.topicId = Uuid.ZERO_UUID;
+        }
+        Progress progress = converted.progress();
+        if (progress == null) {
             if (commit.kind() == PendingCommit.Kind.POSSIBLY_FOREIGN && latest) {
                 TranslationRules.markOutdated(position);
             }

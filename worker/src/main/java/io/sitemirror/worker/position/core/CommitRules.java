@@ -49,10 +49,14 @@ final class CommitRules {
                         position.recordTimestampMs,
                         commit.timestampMs(),
                         update.settings);
-        // Only an idle assign() consumer also commits the offset that it has fetched, without members or a leader epoch.
-boolean resetsTranslation = position.hasTranslation() && update.group.facts.traits().contains(GroupFacts.Trait.SUBSCRIBES);
-if (changed) { PendingCommit.Kind kind = current && (position.hasOffset() || position.hasFlag(Flag.UNVERIFIED))
-                    ? classifyChange(update, position, commit, offset, resemblesReset && (!repeated || resetsTranslation))
+        // Only an idle assign() consumer also commits the offset that it has fetched, without members or a leader
+        // epoch.
+        boolean resetsTranslation =
+                position.hasTranslation() && update.group.facts.traits().contains(GroupFacts.Trait.SUBSCRIBES);
+        if (changed) {
+            PendingCommit.Kind kind = current && (position.hasOffset() || position.hasFlag(Flag.UNVERIFIED))
+                    ? classifyChange(
+                            update, position, commit, offset, resemblesReset && (!repeated || resetsTranslation))
                     : classifyStart(position, current && suspended);
             Version version = isForeign(position, commit)
                     ? Version.of(update.site, update.createRootLineage()).toFallback()

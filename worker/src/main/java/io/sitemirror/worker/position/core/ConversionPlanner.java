@@ -51,10 +51,13 @@ public final class ConversionPlanner {
             return null;
         }
         Uuid formerId = position.topicId;
-        if (formerId == null && unchecked && pending != null && (topicId.equals(Uuid.ZERO_UUID) || pending.timestampMs() <= log.getCreationTimeMs())) {
-  // The commit's topic was deleted before an owner had stored its ID.
-  return convertRemovedCommit(pending, Uuid.ZERO_UUID, topicId);
-}
+        if (formerId == null
+                && unchecked
+                && pending != null
+                && (topicId.equals(Uuid.ZERO_UUID) || pending.timestampMs() <= log.getCreationTimeMs())) {
+            // The commit's topic was deleted before an owner had stored its ID.
+            return convertRemovedCommit(pending, Uuid.ZERO_UUID, topicId);
+        }
         if (pending != null && formerId != null && !formerId.equals(Uuid.ZERO_UUID) && !formerId.equals(topicId)) {
             if (position.state == State.DELETED || position.state == State.EXPIRED) {
                 return convertRemovedCommit(pending, formerId, topicId);
@@ -74,30 +77,47 @@ public final class ConversionPlanner {
         return converted != null || position.earlierCommit == null ? converted : convertCommit(position.earlierCommit);
     }
 
-/** Converts the last commit in the deleted topic {@code formerId}, which is {@link Uuid#ZERO_UUID} if it is unknown. */
-private @Nullable GroupEvent convertRemovedCommit(PendingCommit commit, Uuid formerId, Uuid topicId) {
-  List<OriginGap> gaps = listPreviousCheckpoints().stream().map(Checkpoint::progress)
-      .max(Comparator.comparingLong(progress -> progress.position().offset())).map(Progress::gaps).orElse(null);
-  long offset = Math.max(0, commit.offset());
-  List<Progress> results;
-  if (log.isCopyName()) {
-    results = topicId.equals(Uuid.ZERO_UUID) ? null : log.convertDeletedOffset(formerId, offset);
-    if (results == null) {
-      return null;
+    /** Converts the last commit in the deleted topic {@code formerId}, which is {@link Uuid#ZERO_UUID} if it is unknown. */
+    private @Nullable GroupEvent convertRemovedCommit(PendingCommit commit, Uuid formerId, Uuid topicId) {
+        List<OriginGap> gaps = listPreviousCheckpoints().stream()
+                .map(Checkpoint::progress)
+                .max(Comparator.comparingLong(progress -> progress.position().offset()))
+                .map(Progress::gaps)
+                .orElse(null);
+        long offset = Math.max(0, commit.offset());
+        List<Progress> results;
+        if (log.isCopyName()) {
+            results = topicId.equals(Uuid.ZERO_UUID) ? null : log.convertDeletedOffset(formerId, offset);
+            if (results == null) {
+                return null;
+            }
+            results = results.stream()
+                    .map(result -> result.addPassedLosses(Objects.requireNonNullElse(gaps, List.of())))
+                    .toList();
+        } else {
+            // Neither the leader epoch nor the offset can be checked against the log.
+            OriginPosition origin = new OriginPosition(formerId, commit.leaderEpoch(), offset);
+            results = formerId.equals(Uuid.ZERO_UUID)
+                    ? List.of()
+                    : List.of(
+                            new Progress(origin, Progress.UNKNOWN_HISTORY, false, gaps, OriginPosition.UNKNOWN_EPOCH));
+        }
+        Progress progress = results.isEmpty() || commit.offset() == PendingCommit.LOG_END ? null : results.get(0);
+        if (progress == null && (position.checkpoints.isEmpty() || position.hasUnknownRewind())) {
+            // A start or a rewind must reach the other sites. No log has this topic ID, so each gets its log start.
+            progress = new Progress(
+                    new OriginPosition(Uuid.ZERO_UUID, OriginPosition.UNKNOWN_EPOCH, 0),
+                    Progress.UNKNOWN_HISTORY,
+                    false,
+                    null,
+                    OriginPosition.UNKNOWN_EPOCH);
+        }
+        return createEvent(
+                commit,
+                commit.version(),
+                commit.offset(),
+                commit.kind() == PendingCommit.Kind.POSSIBLY_FOREIGN ? null : progress);
     }
-    results = results.stream().map(result -> result.addPassedLosses(Objects.requireNonNullElse(gaps, List.of()))).toList();
-  } else {
-    // Neither the leader epoch nor the offset can be checked against the log.
-    OriginPosition origin = new OriginPosition(formerId, commit.leaderEpoch(), offset);
-    results = formerId.equals(Uuid.ZERO_UUID) ? List.of() : List.of(new Progress(origin, Progress.UNKNOWN_HISTORY, false, gaps, OriginPosition.UNKNOWN_EPOCH));
-  }
-  Progress progress = results.isEmpty() || commit.offset() == PendingCommit.LOG_END ? null : results.get(0);
-  if (progress == null && (position.checkpoints.isEmpty() || position.hasUnknownRewind())) {
-    // A start or a rewind must reach the other sites. No log has this topic ID, so each gets its log start.
-    progress = new Progress(new OriginPosition(Uuid.ZERO_UUID, OriginPosition.UNKNOWN_EPOCH, 0), Progress.UNKNOWN_HISTORY, false, null, OriginPosition.UNKNOWN_EPOCH);
-  }
-  return createEvent(commit, commit.version(), commit.offset(), commit.kind() == PendingCommit.Kind.POSSIBLY_FOREIGN ? null : progress);
-}
 
     private @Nullable GroupEvent convertCommit(PendingCommit commit) {
         TopicView topic = log.findTopic();

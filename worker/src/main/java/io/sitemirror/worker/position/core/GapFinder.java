@@ -42,8 +42,10 @@ final class GapFinder {
         String site = group.settings.site();
         Checkpoint own = position.listCheckpoints(site).stream().findFirst().orElse(null);
         List<Checkpoint> previous = current.stream()
-                .filter(checkpoint -> !checkpoint.version().seed()).map(this::markLostTail).toList();
-Progress converted = log.convertCommit(
+                .filter(checkpoint -> !checkpoint.version().seed())
+                .map(this::markLostTail)
+                .toList();
+        Progress converted = log.convertCommit(
                 offset,
                 commit.leaderEpoch(),
                 commit.timestampMs(),
@@ -63,8 +65,10 @@ Progress converted = log.convertCommit(
         if (previous.isEmpty() || (isForwardReset(converted, previous) && offset > log.findLogStart())) {
             return converted;
         }
-        previous = previous.stream().map(checkpoint -> leaveLostTail(checkpoint, converted)).toList();
-// Between two local commits, a consumer may have read the deleted records.
+        previous = previous.stream()
+                .map(checkpoint -> leaveLostTail(checkpoint, converted))
+                .toList();
+        // Between two local commits, a consumer may have read the deleted records.
         boolean continuesOwn = own != null
                 && previous.contains(own)
                 && !position.hasFlag(Flag.RAISED)
@@ -78,25 +82,33 @@ Progress converted = log.convertCommit(
     }
 
     /** A copy marks its own commits in a lost tail. At the origin only the history IDs show that a commit is in one. */
-private Checkpoint markLostTail(Checkpoint checkpoint) {
-  Progress progress = checkpoint.progress();
-  OriginGap tail = topic.originSite().equals(group.settings.site()) ? new OriginGap(progress.position(), log.findRetainedEnd(progress)) : null;
-  return tail == null || !tail.isLostTail() ? checkpoint : checkpoint.withProgress(progress.withGaps(progress.listGaps()).markLostTail(List.of(tail)));
-}
-/**
- * Moves a checkpoint in a lost tail to the point of divergence, unless the leader epochs and gaps of {@code converted} tell
- * that tail from its replacement.
- */
-private Checkpoint leaveLostTail(Checkpoint checkpoint, Progress converted) {
-  Progress progress = checkpoint.progress();
-  OriginPosition retainedEnd = log.findRetainedEnd(progress);
-  boolean distinguished = converted.position().leaderEpoch() > progress.position().leaderEpoch() && converted.followsLostTail();
-  if (retainedEnd.offset() >= progress.position().offset() || distinguished || !log.findRetainedEnd(converted).equals(converted.position())) {
-    return checkpoint;
-  }
-  return checkpoint.withProgress(progress.withPosition(retainedEnd).withGaps(Selection.filter(progress.listGaps(), gap -> !gap.isLostTail())));
-}
-/** A group without a commit has not read the former incarnations of an origin topic that is younger than the group. */
+    private Checkpoint markLostTail(Checkpoint checkpoint) {
+        Progress progress = checkpoint.progress();
+        OriginGap tail = topic.originSite().equals(group.settings.site())
+                ? new OriginGap(progress.position(), log.findRetainedEnd(progress))
+                : null;
+        return tail == null || !tail.isLostTail()
+                ? checkpoint
+                : checkpoint.withProgress(progress.withGaps(progress.listGaps()).markLostTail(List.of(tail)));
+    }
+    /**
+     * Moves a checkpoint in a lost tail to the point of divergence, unless the leader epochs and gaps of {@code converted} tell
+     * that tail from its replacement.
+     */
+    private Checkpoint leaveLostTail(Checkpoint checkpoint, Progress converted) {
+        Progress progress = checkpoint.progress();
+        OriginPosition retainedEnd = log.findRetainedEnd(progress);
+        boolean distinguished =
+                converted.position().leaderEpoch() > progress.position().leaderEpoch() && converted.followsLostTail();
+        if (retainedEnd.offset() >= progress.position().offset()
+                || distinguished
+                || !log.findRetainedEnd(converted).equals(converted.position())) {
+            return checkpoint;
+        }
+        return checkpoint.withProgress(progress.withPosition(retainedEnd)
+                .withGaps(Selection.filter(progress.listGaps(), gap -> !gap.isLostTail())));
+    }
+    /** A group without a commit has not read the former incarnations of an origin topic that is younger than the group. */
     private List<Progress> listFormerTopicStarts() {
         boolean younger = position.hasFlag(Flag.TOPIC_REPLACED)
                 || log.getCreationTimeMs() > group.local.startTimeMs + group.settings.activityTimeoutMs();
@@ -214,7 +226,9 @@ private Checkpoint leaveLostTail(Checkpoint checkpoint, Progress converted) {
         List<OriginPosition> starts = new ArrayList<>();
         previous.stream().filter(checkpoint -> isStartOfRun(checkpoint, own)).forEach(checkpoint -> {
             checkpoint.progress().listGaps().stream()
-                    .filter(gap -> gap.isLostTail() || !gap.start().topicId().equals(gap.end().topicId())).forEach(gap -> starts.add(gap.start()));
+                    .filter(gap -> gap.isLostTail()
+                            || !gap.start().topicId().equals(gap.end().topicId()))
+                    .forEach(gap -> starts.add(gap.start()));
             starts.add(checkpoint.progress().position());
         });
         for (OriginGap gap : converted.listGaps()) {

@@ -42,11 +42,11 @@ public record Progress(
 
     Progress withOffset(long offset) {
         return withPosition(new OriginPosition(position.topicId(), position.leaderEpoch(), offset));
-}
+    }
 
-Progress withPosition(OriginPosition newPosition) {
-  return new Progress(newPosition, historyId, exact, gaps, staleEpoch);
-}
+    Progress withPosition(OriginPosition newPosition) {
+        return new Progress(newPosition, historyId, exact, gaps, staleEpoch);
+    }
 
     /** Returns the start of {@code topic} for a consumer at {@code site}. In a copy, it precedes the former incarnations. */
     static Progress createStart(TopicView topic, String site) {

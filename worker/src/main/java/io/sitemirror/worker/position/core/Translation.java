@@ -29,10 +29,11 @@ public record Translation(
     }
 
     /** Returns whether the offset may be the log start instead of the first unread record. */
-boolean mayBeRaised() {
-  return local.kind() == LocalPosition.Kind.RAISED || local.kind() == LocalPosition.Kind.DIVERGED;
-}
-public TranslationState getState() {
+    boolean mayBeRaised() {
+        return local.kind() == LocalPosition.Kind.RAISED || local.kind() == LocalPosition.Kind.DIVERGED;
+    }
+
+    public TranslationState getState() {
         if (checkpoint == null || checkpoint.version().seed()) {
             return TranslationState.SEEDED;
         }

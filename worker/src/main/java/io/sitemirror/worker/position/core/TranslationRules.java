@@ -1,6 +1,5 @@
 package io.sitemirror.worker.position.core;
 
-import io.sitemirror.worker.offsetsync.LocalPosition;
 import io.sitemirror.worker.position.core.Position.Flag;
 import io.sitemirror.worker.position.core.Position.State;
 
