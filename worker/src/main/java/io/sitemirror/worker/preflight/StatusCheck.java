@@ -17,8 +17,6 @@ public final class StatusCheck {
             "copy_truncated",
             "origin_recreated",
             "origin_transactions_open",
-            "position_replay_unconfirmed",
-            "position_rewind_ambiguous",
             "position_rewind_overridden",
             "position_rewound",
             "position_overtaken",

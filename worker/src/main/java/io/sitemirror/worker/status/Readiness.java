@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 public final class Readiness {
     public static final String REJECTED_GROUP_PROBLEM = "position_commit_rejected";
     public static final String WITHHELD_GROUP_PROBLEM = "position_withheld";
-    public static final String AMBIGUOUS_REWIND_PROBLEM = "position_rewind_ambiguous";
+    public static final String REWOUND_GROUP_PROBLEM = "position_rewound";
 
     private static final String CONFIG_MISMATCH_PROBLEM = "config_mismatch";
 
@@ -202,11 +202,11 @@ public final class Readiness {
 
     /** Waiting does not end them, and a start skips nothing. */
     private void checkAmbiguousRewinds(SiteStatus status) {
-        int groupCount = status.problemCounts().getOrDefault(AMBIGUOUS_REWIND_PROBLEM, 0);
+        int groupCount = status.problemCounts().getOrDefault(REWOUND_GROUP_PROBLEM, 0);
         if (groupCount > 0) {
             exclusions.add(
                     "The positions of " + groupCount
-                            + " groups, which `sitemirror status` names, may have been lowered by a late commit. They would repeat records.");
+                            + " groups, which `sitemirror status` names, were lowered by a rewind or a late commit. They would repeat records.");
         }
     }
 

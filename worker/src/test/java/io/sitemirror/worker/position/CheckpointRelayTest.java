@@ -46,6 +46,22 @@ class CheckpointRelayTest extends PositionScenario {
     }
 
     @Test
+    void startMoveAndRewindCrossAThirdSiteWithinTenSecondsWhileOnePathIsCut() {
+        mesh.cutLink(north, harbor);
+        north.commitPosition("other", ORIGIN, 7);
+        north.commitPosition(GROUP, ORIGIN, 50);
+        mesh.advanceSeconds(9);
+        assertThat(harbor.fetchPosition("other", ORIGIN)).isEqualTo(7);
+        assertPositions(50, 50, 50);
+
+        commitAndWait(harbor, 300);
+        assertPositions(300, 300, 300);
+        mesh.advanceSeconds(8);
+        commitAndWait(north, 20);
+        assertPositions(20, 20, 20);
+    }
+
+    @Test
     void rebuiltSiteRegainsARewindThatOnlyOneSiteReceived() {
         mesh.cutLink(north, east);
         commitAndWait(north, 10);

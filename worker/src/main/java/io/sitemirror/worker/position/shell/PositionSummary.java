@@ -32,8 +32,8 @@ final class PositionSummary {
     private static final String REJECTED = Readiness.REJECTED_GROUP_PROBLEM;
     private static final String WITHHELD = Readiness.WITHHELD_GROUP_PROBLEM;
     private static final String OVERRIDDEN = "position_rewind_overridden";
-    private static final String REWOUND = "position_rewound";
     private static final String OVERTAKEN = "position_overtaken";
+    private static final String REWOUND = Readiness.REWOUND_GROUP_PROBLEM;
     private static final String LIMIT = "position_limit_exceeded";
     private static final String SHARE_GROUP = "share_group_not_mirrored";
 
