@@ -47,6 +47,7 @@ class LostTailIT extends ThreeSiteTestBase {
                 .brokerCount(BROKERS.size())
                 .singleBrokerSites(EAST, Testbed.HARBOR)
                 .workerCount(1)
+                .workerYaml("groups: {copy-metadata: [running, new]}")
                 .brokerProperty("min.insync.replicas", "1")
                 .brokerProperty("broker.session.timeout.ms", "5000")
                 .build());

@@ -177,7 +177,7 @@ class MigrationIT {
         commitOffset(east, "lagging-at-east", COPY, adopted.offset());
         east.alterConsumerGroupOffsets(
                         "consumer-at-east",
-                        Map.of(COPY, new OffsetAndMetadata(adopted.offset(), Optional.of(0), "état")))
+                        Map.of(COPY, new OffsetAndMetadata(adopted.offset(), Optional.of(0), STREAMS_METADATA)))
                 .all()
                 .get();
         commitOffset(east, "current-at-east", COPY, last.offset());
@@ -195,7 +195,7 @@ class MigrationIT {
         waitUntil(() -> assertThat(RemoteClusterUtils.translateOffsets(
                         properties, "north", "current-at-north", Duration.ofSeconds(10)))
                 .containsOnlyKeys(COPY, seededPartition)
-                .containsEntry(COPY, new OffsetAndMetadata(getLastRecord().offset(), "état")));
+                .containsEntry(COPY, new OffsetAndMetadata(getLastRecord().offset(), STREAMS_METADATA)));
         waitUntil(() ->
                 assertThat(RemoteClusterUtils.upstreamClusters(properties)).containsExactly("north"));
         try (KafkaConsumer<byte[], byte[]> consumer =

@@ -81,8 +81,8 @@ class ReadinessTest {
 
     @Test
     void namesAmbiguousRewindsWithoutWaitingForThem() {
-        SiteStatus status = aggregateSamples(
-                Map.of("position_rewound", 2), createSample(new CatchUpStatus(0, 60_000, 0), 500, 1));
+        SiteStatus status =
+                aggregateSamples(Map.of("position_rewound", 2), createSample(new CatchUpStatus(0, 60_000, 0), 500, 1));
 
         Readiness readiness = new Readiness(status, List.of(), Set.of());
 
