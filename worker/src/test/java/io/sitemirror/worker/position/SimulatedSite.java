@@ -150,7 +150,10 @@ final class SimulatedSite extends AbstractSite {
 
         @Override
         public boolean isTopicCurrent(TopicPartition partition, long nanoTime) {
-            return catalogCurrent;
+            // Like the real translator, it confirms no topic that the catalog lacks.
+            return catalogCurrent
+                    && (catalog.get().exportedTopics().containsKey(partition.topic())
+                            || catalog.get().remoteTopics().containsKey(partition.topic()));
         }
 
         @Override

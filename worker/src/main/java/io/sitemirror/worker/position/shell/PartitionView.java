@@ -90,6 +90,10 @@ final class PartitionView implements LogView {
     public @Nullable Uuid findTopicId() {
         TrackedPosition current = getPosition();
         MirrorScope scope = table.getScope();
+        if (!scope.includesPartition(current.partition)) {
+            // The translator checks only the topics of the catalog, so a deleted one would stay pending.
+            return Uuid.ZERO_UUID;
+        }
         if (current.topicCheckNanos != TrackedPosition.NO_TIME) {
             if (!offsets.isTopicCurrent(current.partition, current.topicCheckNanos)) {
                 pending = true;
@@ -97,7 +101,7 @@ final class PartitionView implements LogView {
             }
             current.topicCheckNanos = TrackedPosition.NO_TIME;
         }
-        return scope.includesPartition(current.partition) ? scope.findLocalTopicId(current.partition) : Uuid.ZERO_UUID;
+        return scope.findLocalTopicId(current.partition);
     }
 
     @Override
