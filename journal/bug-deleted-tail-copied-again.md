@@ -34,3 +34,12 @@ With truncations too, the simulation skipped records, with and without the fix: 
 The map would have to name each new producer with its first sequence, which would cover only an owner's first 200 ms.
 
 Since [copies follow their origin's log start](../docs/retention.md), the origin has normally deleted whatever a copy deletes. Workers also delete nothing beyond the stored map (`CopyTrimmerIT.deletesNoRecordBeyondTheStoredMap`). The duplicates then need a `DeleteRecords` by an operator, or a retention override.
+
+## The count skipped records
+
+Seeds 2150 and 5522 of that simulation, two of 5,000 beyond those that CI runs, skipped records. A claiming owner had copied deleted records again, continuing the same producer and sequence, and had then crashed and been emptied too.
+The next count included the repeats, and equal timestamps passed its check. An owner that starts in the middle would also explain seed 483 above; that was not verified.
+
+Every owner writes a marker first, so the count now applies only if it equals the number of deleted offsets. Any other entry among them leads to repeats instead.
+Storing the claimed sequence before the first append would keep those cases exact, but would make such a takeover wait for a write to the syncs.
+Seeds 1,000 to 40,999 pass with that rule.

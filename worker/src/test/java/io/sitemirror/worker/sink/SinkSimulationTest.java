@@ -8,6 +8,8 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SinkSimulationTest {
     @Test
@@ -28,6 +30,13 @@ class SinkSimulationTest {
     @Test
     void skipsNoRecordIfCopiesAreEmptiedAfterCrashes() {
         Seeds.runAll(seed -> new SinkSimulation(seed, fixture -> {}).runWithDeletedTails());
+    }
+
+    /** A claiming owner copies deleted records again under the same producer, and its own are deleted too. */
+    @ParameterizedTest
+    @ValueSource(longs = {2150, 5522})
+    void countsNoSequenceOfARecordThatWasCopiedTwice(long seed) {
+        new SinkSimulation(seed, fixture -> {}).runWithDeletedTails();
     }
 
     @Test

@@ -22,7 +22,8 @@ public record UnstoredRecords(
         }
         int recordCount = (state.nextSequence() - stored.nextSequence()) & Integer.MAX_VALUE;
         long endOffset = Math.min(deletedEndOffset, plan.unfencedEndOffset());
-        return recordCount > 0 && recordCount <= endOffset - stored.end().offset()
+        // Any other entry may be a claim, whose owner can have spent sequences on records that it copied again.
+        return recordCount > 0 && recordCount == endOffset - stored.end().offset()
                 ? new UnstoredRecords(stored.lastRecord(), recordCount, endOffset, stored.producerId(), state)
                 : null;
     }
