@@ -112,8 +112,9 @@ class OutageFailoverIT extends NorthTopicFixture {
                 .allMatch(peer -> peer.get("connection_count").asInt() == 0));
         topic.createAtOrigin(Map.of());
         topic.produceRecords(100);
-        testbed.healSite(NORTH);
-        assertThat(topic.awaitLog(HARBOR, 299)).hasSize(200);
+        // Harbor would wait for the former topic while North reaches East.
+ testbed.cutSite(EAST);
+ testbed.healSite(NORTH); assertThat(topic.awaitLog(HARBOR, 299)).hasSize(200);
         testbed.healSite(EAST);
 
         JsonNode report = JavaPrograms.runCommand(testbed, 1, "failover", "--to", HARBOR, "--group", group.id());

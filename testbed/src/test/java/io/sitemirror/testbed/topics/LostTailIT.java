@@ -73,14 +73,13 @@ class LostTailIT extends ThreeSiteTestBase {
 
         electUncleanly(topics, 1, 2);
         north.sendValues("unclean", 0, "b2");
-        // Without Harbor, East passes the lost tail, so that the second election restores records that East lacks.
-        testbed.cutDirection(Testbed.HARBOR, EAST);
-        testbed.startWorker(EAST, 0);
-
         harbor.assertValues("north.unclean", 0, "0", "1", "a2", "a3", "a4", "b2");
         harbor.waitForLostOffsets("origin_diverged", "north.unclean-0", 2, 4);
+        // Without Harbor, East passes the lost tail, so that the second election restores records that East lacks.
+        testbed.cutSite(Testbed.HARBOR);
+        testbed.startWorker(EAST, 0);
         east.assertValues("north.unclean", 0, "0", "1", "b2");
-        testbed.healSite(EAST);
+        testbed.healSite(Testbed.HARBOR);
         north.assertValues("harbor.unclean", 0, "0", "1", "a2", "a3", "a4");
         north.waitForLostOffsets("copy_truncated", "harbor.unclean-0", firstLostOffset, lastLostOffset);
 
