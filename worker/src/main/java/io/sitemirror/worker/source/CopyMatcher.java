@@ -1,5 +1,6 @@
 package io.sitemirror.worker.source;
 
+import java.util.List;
 import static io.sitemirror.worker.history.OriginHistory.UNKNOWN_OFFSET;
 import static java.util.Objects.requireNonNull;
 
@@ -149,7 +150,9 @@ final class CopyMatcher {
         OriginPosition start = target.segmentHasRecord() ? position : lastRecord.getNextPosition();
         listSegments()
                 .filter(index -> mayContainRecord(index, lastRecord))
-                .forEach(index -> probes.addFirst(new Probe(Purpose.ANCHOR, index, start)));
+                .mapToObj(index -> new Probe(Purpose.ANCHOR, index, start))
+                // Several segments have the record if it was copied again. An earlier one may end in a lost tail.
+                .forEach(origin.verdict() == Verdict.ACCEPTED ? probes::addLast : probes::addFirst);
     }
 
     /** The target may be ahead in a history that the origin has lost, and that this copy has left earlier. */
@@ -271,8 +274,11 @@ final class CopyMatcher {
             }
             return null;
         }
+        List<Probe> laterAnchors = probes.stream().filter(other -> other.purpose() == Purpose.ANCHOR && other.index() > index).toList();
         finish();
-        if (target.segmentHasRecord() && leadsToPosition(index, finding) && !isHeldTail(index, finding.next())) {
+        probes.addAll(laterAnchors);
+        boolean held = isHeldTail(index, finding.next());
+        if (target.segmentHasRecord() && leadsToPosition(index, finding) && !held) {
             followsPosition = true;
             addSegmentProbes(index + 1);
             // If the origin has lost only the markers after the last record, a record of a later leader epoch can be
@@ -287,7 +293,10 @@ final class CopyMatcher {
                     finding,
                     origin.verdict() == Verdict.DIVERGED && followsLostEntry && !lineage.isCurrent(index));
         }
-        Probe fork = createForkProbe(index);
+        // What the target has passed after its last record belongs to another history, unless it was compacted or deleted.
+        Probe fork = target.segmentHasRecord() && !held && !compacted && !target.endsWithLoss() && finding.match() == Match.EQUAL
+                ? new Probe(Purpose.RECORDS, index, recordEnd.toOriginPosition())
+                : createForkProbe(index);
         if (fork != null && fork.position().offset() >= recordEnd.offset()) {
             probes.add(fork);
         }
@@ -297,7 +306,7 @@ final class CopyMatcher {
 
     /** A target that has returned to a point before the divergence meets the start of its own lost tail again. */
     private boolean isHeldTail(int index, @Nullable RecordFingerprint next) {
-        if (next == null || origin.successor() == null) {
+        if (next == null || origin.verdict() != Verdict.ACCEPTED) {
             return false;
         }
         long passedEnd = lineage.findPassedEnd(index);
@@ -344,6 +353,9 @@ final class CopyMatcher {
                 && (next == null
                         || next.timestamp()
                                 <= requireNonNull(target.lastRecord()).timestamp())) {
+            if (isPositionLost() && hasTopic(probe.index(), position.topicId()) && !lineage.isComparable(probe.index(), requireNonNull(target.getLastRecordEnd()))) {
+                probes.addFirst(new Probe(Purpose.LATER_RECORD, probe.index(), probe.position()));
+            }
             return null;
         }
         if (probe.purpose() == Purpose.RECORDS_BY_EPOCHS) {
