@@ -113,8 +113,9 @@ class OutageFailoverIT extends NorthTopicFixture {
         topic.createAtOrigin(Map.of());
         topic.produceRecords(100);
         // Harbor would wait for the former topic while North reaches East.
- testbed.cutSite(EAST);
- testbed.healSite(NORTH); assertThat(topic.awaitLog(HARBOR, 299)).hasSize(200);
+        testbed.cutSite(EAST);
+        testbed.healSite(NORTH);
+        assertThat(topic.awaitLog(HARBOR, 299)).hasSize(200);
         testbed.healSite(EAST);
 
         JsonNode report = JavaPrograms.runCommand(testbed, 1, "failover", "--to", HARBOR, "--group", group.id());

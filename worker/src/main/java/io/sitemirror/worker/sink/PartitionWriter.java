@@ -375,7 +375,7 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
                                 queue.getKnownHistory(),
                                 queue.hasCaughtUp() ? queue.getCaughtUpNanos() : Long.MIN_VALUE,
                                 upstreams.waitsForDisconnectedPeer() ? null : queue.findQueuedEnd(),
-                                queue.isAcceptedByOrigin()
+                                queue.isAcceptedByOrigin(context.scheduler().getNanoTime())
                                         && !isBlocked()
                                         && context.peers()
                                                 .isConnected(queue.getOrigin().site())));

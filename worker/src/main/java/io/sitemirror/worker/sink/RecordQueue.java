@@ -23,6 +23,7 @@ import io.sitemirror.worker.sink.status.CaughtUpClock;
 import io.sitemirror.worker.sink.status.FlowCounters;
 import io.sitemirror.worker.sink.status.OriginEndEstimate;
 import io.sitemirror.worker.sink.status.PartitionProblems;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
@@ -33,6 +34,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One partition's subscription, and the part of its stream that has been received but not yet appended. */
 final class RecordQueue implements FeedListener, CatchUpTracker.Partition, DivergenceResolver.Subscriber {
+    private static final long MAX_CURRENT_AGE_NANOS = Duration.ofSeconds(1).toNanos();
+
     private sealed interface Entry {}
 
     private record Records(RecordBlock block) implements Entry {}
@@ -329,11 +332,11 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
         return tombstones.mayMissTombstones(this);
     }
 
-    /** Returns whether the origin has accepted the position of the current subscription. */
-    boolean isAcceptedByOrigin() {
+    /** Returns whether the origin has accepted the position of the subscription on its current connection. */
+    boolean isAcceptedByOrigin(long nowNanos) {
         return subscription != null
                 && !servedByPeer
-                && (histories.hasReceivedBlock() || clock.hasSubscriptionCaughtUp());
+                && (histories.hasReceivedBlock() || hasReceivedAllWithin(MAX_CURRENT_AGE_NANOS, nowNanos));
     }
 
     boolean isSubscribedToPeer() {

@@ -1,6 +1,5 @@
 package io.sitemirror.worker.source;
 
-import java.util.List;
 import static io.sitemirror.worker.history.OriginHistory.UNKNOWN_OFFSET;
 import static java.util.Objects.requireNonNull;
 
@@ -19,6 +18,7 @@ import io.sitemirror.worker.source.CopyScan.Hole;
 import io.sitemirror.worker.source.CopyScan.Match;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.Uuid;
@@ -274,10 +274,12 @@ final class CopyMatcher {
             }
             return null;
         }
-        List<Probe> laterAnchors = probes.stream().filter(other -> other.purpose() == Purpose.ANCHOR && other.index() > index).toList();
+        List<Probe> laterAnchors = probes.stream()
+                .filter(other -> other.purpose() == Purpose.ANCHOR && other.index() > index)
+                .toList();
         finish();
         probes.addAll(laterAnchors);
-        boolean held = isHeldTail(index, finding.next());
+        boolean held = isHeldTail(index, finding);
         if (target.segmentHasRecord() && leadsToPosition(index, finding) && !held) {
             followsPosition = true;
             addSegmentProbes(index + 1);
@@ -291,10 +293,18 @@ final class CopyMatcher {
                     index,
                     position,
                     finding,
-                    origin.verdict() == Verdict.DIVERGED && followsLostEntry && !lineage.isCurrent(index));
+                    origin.verdict() == Verdict.DIVERGED
+                            && followsLostEntry
+                            && !(isLast(index) && servedByOrigin)
+                            && !lineage.isCurrent(index));
         }
-        // What the target has passed after its last record belongs to another history, unless it was compacted or deleted.
-        Probe fork = target.segmentHasRecord() && !held && !compacted && !target.endsWithLoss() && finding.match() == Match.EQUAL
+        // What the target has passed after its last record belongs to another history, unless it was compacted or
+        // deleted.
+        Probe fork = target.segmentHasRecord()
+                        && !held
+                        && !compacted
+                        && !target.endsWithLoss()
+                        && finding.match() == Match.EQUAL
                 ? new Probe(Purpose.RECORDS, index, recordEnd.toOriginPosition())
                 : createForkProbe(index);
         if (fork != null && fork.position().offset() >= recordEnd.offset()) {
@@ -305,13 +315,15 @@ final class CopyMatcher {
     }
 
     /** A target that has returned to a point before the divergence meets the start of its own lost tail again. */
-    private boolean isHeldTail(int index, @Nullable RecordFingerprint next) {
+    private boolean isHeldTail(int index, Finding finding) {
+        RecordFingerprint next = finding.next();
         if (next == null || origin.verdict() != Verdict.ACCEPTED) {
             return false;
         }
         long passedEnd = lineage.findPassedEnd(index);
         return passedEnd == UNKNOWN_OFFSET
-                ? !isLast(index) && next.coordinates().leaderEpoch() < target.minLeaderEpoch() && isEndHeld(index)
+                ? next.coordinates().leaderEpoch() < target.minLeaderEpoch()
+                        && (finding.match() != Match.EQUAL || isEndHeld(index))
                 : passedEnd > next.coordinates().offset();
     }
 
@@ -353,7 +365,9 @@ final class CopyMatcher {
                 && (next == null
                         || next.timestamp()
                                 <= requireNonNull(target.lastRecord()).timestamp())) {
-            if (isPositionLost() && hasTopic(probe.index(), position.topicId()) && !lineage.isComparable(probe.index(), requireNonNull(target.getLastRecordEnd()))) {
+            if (isPositionLost()
+                    && hasTopic(probe.index(), position.topicId())
+                    && !lineage.isComparable(probe.index(), requireNonNull(target.getLastRecordEnd()))) {
                 probes.addFirst(new Probe(Purpose.LATER_RECORD, probe.index(), probe.position()));
             }
             return null;
@@ -407,7 +421,7 @@ final class CopyMatcher {
                 || originLacks(end.topicId(), endOffset);
         if (next != null
                 && request.inquiry() != null
-                && !(diverged || successor != null || holdsLostRecords(index, nextOffset))) {
+                && !holdsLostRecords(index, nextOffset, diverged || successor != null)) {
             return null;
         }
         if (next == null && !(request.follow() && isLast(index))) {
@@ -503,15 +517,17 @@ final class CopyMatcher {
     }
 
     /** Returns whether the origin lacks a record of the segment at or after {@code offset}, or has yet to confirm them after a loss. */
-    private boolean holdsLostRecords(int index, long offset) {
+    private boolean holdsLostRecords(int index, long offset, boolean replaced) {
         OriginPosition end = map.getSegmentEnd(index);
-        return originLacks(end.topicId(), offset + 1)
-                || isReplacedBefore(index, end.offset() - 1)
-                || lineage.isLost(index)
-                || (origin.verdict() == Verdict.DIVERGED
-                        && isLast(index)
-                        && !servedByOrigin
-                        && !lineage.isCurrent(index));
+        if (originLacks(end.topicId(), offset + 1)) {
+            return true;
+        }
+        return isLast(index)
+                ? !servedByOrigin
+                        && (replaced
+                                || lineage.isLost(index)
+                                || (origin.verdict() == Verdict.DIVERGED && !lineage.isCurrent(index)))
+                : replaced || isReplacedBefore(index, end.offset() - 1) || lineage.isLost(index);
     }
 
     /** Returns whether a later segment shows that the origin has lost the segment's records from {@code offset} on. */

@@ -112,6 +112,15 @@ final class OriginHistoryModel {
         return !passed.isEmpty();
     }
 
+    /** Excuses all sites for the records that neither the origin nor any of them has now. */
+    void excuseUncopiedRecords(List<ThreeSiteFixture.Site> survivors) {
+        BitSet numbers = new BitSet();
+        numbers.set(0, records.size());
+        getOriginNumbers().forEach(numbers::clear);
+        survivors.forEach(site -> getCopiedNumbers(site).forEach(numbers::clear));
+        survivors.forEach(site -> readCopy(site).excusedNumbers.or(numbers));
+    }
+
     /** Returns whether {@code holder} has a record that both the origin and {@code site} lack. */
     boolean hasOnlyCopyOfRecords(ThreeSiteFixture.Site holder, ThreeSiteFixture.Site site) {
         BitSet numbers = getHeldNumbers(holder);

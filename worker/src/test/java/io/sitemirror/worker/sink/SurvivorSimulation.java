@@ -159,6 +159,10 @@ final class SurvivorSimulation implements AutoCloseable {
             sites.deleteOriginTopic();
         }
         sites.north.restartWorker(0, () -> partitions.forEach(partition -> damageOrigin(partition, outcome)));
+        if (delaysRequests) {
+            // A killed worker's batch can arrive after both sites have answered, and no site can know of it before.
+            partitions.forEach(partition -> partition.excuseUncopiedRecords(survivors));
+        }
         sites.north.assignShards(0);
         long returnNanos = sites.simulation.getNanoTime();
         boolean reverses = reachedSites.size() > 1 && random.nextBoolean();

@@ -54,10 +54,8 @@ public final class CaughtUpClock {
 
     /** A subscription reports its own start until it has caught up, which must not reset the lag. */
     public long getReceivedAllNanos() {
-        return subscription != null && hasSubscriptionCaughtUp() ? subscription.getCaughtUpNanos() : receivedAllNanos;
-    }
-
-    public boolean hasSubscriptionCaughtUp() {
-        return subscription != null && subscription.getCaughtUpNanos() > subscribedNanos;
+        return subscription != null && subscription.getCaughtUpNanos() > subscribedNanos
+                ? subscription.getCaughtUpNanos()
+                : receivedAllNanos;
     }
 }
