@@ -386,7 +386,23 @@ final class CopyMatcher {
             finish();
             addSegmentProbes(probe.index() + 1);
         }
+        if (next != null && !isTopicGone() && mayHoldInEarlierSegment(probe.index(), next.coordinates())) {
+            refuse();
+            return null;
+        }
         return offerRecords(probe.index(), probe.position(), finding, false);
+    }
+
+    /** A second unclean election can bring back a lost tail under another ID. Only the target's search shows that. */
+    private boolean mayHoldInEarlierSegment(int index, OriginHeader record) {
+        List<HistoryPosition> ends = target.segmentEnds();
+        RecordFingerprint lastRecord = target.lastRecord();
+ return lastRecord != null && record.leaderEpoch() < lastRecord.coordinates().leaderEpoch() && ends.stream()
+                .anyMatch(end -> end.topicId().equals(record.topicId())
+                        && end.offset() > record.offset()
+                        && end.leaderEpoch() >= record.leaderEpoch()
+                        && end.leaderEpoch() < lastRecord.coordinates().leaderEpoch()
+                        && !lineage.isComparable(index, end));
     }
 
     /**

@@ -188,6 +188,37 @@ class PeerCopyTest {
         assertHarborHas(28);
     }
 
+    /** The origin gives the tail's leader epoch another ID when a second unclean election brings it back. */
+    @Test
+    void getsNoTailTwiceThatReturnsToTheOrigin() {
+        SimulatedLog origin = partition.getOriginLog();
+        sites.isolate(sites.east);
+        origin.electLeader();
+        partition.appendRecords(3);
+        List<LogRecord> tail = origin.getRecordHistory().subList(5, 8);
+        sites.advanceMillis(5_000);
+        partition.loseTail(5, false);
+        partition.appendRecords(1);
+        sites.advanceMillis(10_000);
+        sites.isolate(sites.harbor);
+        sites.heal(sites.north, sites.east);
+        sites.advanceMillis(10_000);
+
+        sites.north.restartWorker(0, () -> {
+            origin.restoreSnapshot(5, 1);
+            origin.appendRecords(tail);
+            origin.restoreSnapshot(8, 3);
+        });
+        sites.north.assignShards(0);
+        sites.advanceMillis(15_000);
+        assertThat(partition.getCopiedNumbers(sites.east)).endsWith(4, 8, 5, 6, 7);
+        sites.heal(sites.east, sites.harbor);
+        sites.heal(sites.north, sites.harbor);
+        sites.advanceMillis(15_000);
+
+        assertHarborHas(9);
+    }
+
     @Test
     void reportsNoLossThatAPeerHasFilled() {
         lagHarbor(() -> partition.appendRecords(20));
