@@ -9,7 +9,8 @@ import org.apache.kafka.common.Uuid;
  * @param id the history ID, which is never {@link #NO_ID}
  * @param leaderEpoch at least that of the predecessor. The two are equal if a restored broker continued that epoch.
  * @param startOffset the offset of the first record, or the log start if that was higher when the ID was assigned
- * @param predecessorId the ID of the log entry before {@code startOffset}, or {@link #NO_ID}
+ * @param predecessorId the ID of the log entry before {@code startOffset}, or {@link #NO_ID}. At offset 0 it is an
+ *     ID without an entry, which the origin derives from its store.
  * @param incarnation orders histories whose leader epochs restart: {@code (incarnation, leaderEpoch, offset)} is higher
  *     for the records of a replacement than for those that it replaced. The origin raises it when it learns of a lost
  *     history, and never lowers it.

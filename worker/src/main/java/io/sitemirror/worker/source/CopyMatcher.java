@@ -397,12 +397,14 @@ final class CopyMatcher {
     private boolean mayHoldInEarlierSegment(int index, OriginHeader record) {
         List<HistoryPosition> ends = target.segmentEnds();
         RecordFingerprint lastRecord = target.lastRecord();
- return lastRecord != null && record.leaderEpoch() < lastRecord.coordinates().leaderEpoch() && ends.stream()
-                .anyMatch(end -> end.topicId().equals(record.topicId())
-                        && end.offset() > record.offset()
-                        && end.leaderEpoch() >= record.leaderEpoch()
-                        && end.leaderEpoch() < lastRecord.coordinates().leaderEpoch()
-                        && !lineage.isComparable(index, end));
+        return lastRecord != null
+                && record.leaderEpoch() < lastRecord.coordinates().leaderEpoch()
+                && ends.stream()
+                        .anyMatch(end -> end.topicId().equals(record.topicId())
+                                && end.offset() > record.offset()
+                                && end.leaderEpoch() >= record.leaderEpoch()
+                                && end.leaderEpoch() < lastRecord.coordinates().leaderEpoch()
+                                && !lineage.isComparable(index, end));
     }
 
     /**

@@ -139,7 +139,7 @@ class HistoryIdTest {
     void lossOfTheStoredIdsRepeatsAndReportsNothing() {
         copyNextEpoch(5);
         HistoryPosition position = fixture.commitAtOriginEnd();
-        fixture.lane.restartWithHistoryIds(() -> fixture.getHistoriesLog().truncate(0));
+        fixture.lane.restartWithHistoryIds(fixture.lane::deleteHistories);
         fixture.appendIdentifiedRecords(1);
 
         assertThat(listSerialNumbers(fixture.copy)).isEqualTo(listSerialNumbers(fixture.origin));
@@ -338,5 +338,20 @@ class HistoryIdTest {
 
         assertThat(listSerialNumbers(fixture.copy))
                 .isEqualTo(LongStream.range(0, 30).boxed().toList());
+    }
+
+    /** The log and its replacement have the same first leader epoch, and no common record. */
+    @Test
+    void positionInALostLogPassesNoRecordOfItsReplacement() {
+        HistoryPosition position = fixture.commitAtOriginEnd();
+        fixture.lane.restartWithHistoryIds(() -> {
+            fixture.origin.restoreSnapshot(0, 0);
+            fixture.getHistoriesLog().truncate(0);
+        });
+        fixture.appendIdentifiedRecords(10);
+
+        assertThat(fixture.translateAtOrigin(position, 0).offset()).isZero();
+        assertThat(getCopyHead().incarnation()).isEqualTo(1);
+        assertThat(listSerialNumbers(fixture.copy)).hasSize(15).doesNotHaveDuplicates();
     }
 }

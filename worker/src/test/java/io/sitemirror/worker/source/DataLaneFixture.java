@@ -20,6 +20,7 @@ import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.offsetsync.OriginHistories;
 import io.sitemirror.worker.offsetsync.SimulatedOffsetSyncs;
 import io.sitemirror.worker.offsetsync.store.HistoryAssigner;
+import io.sitemirror.worker.offsetsync.store.SyncTopic;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.status.ProblemRegistry;
 import io.sitemirror.worker.status.UnsentStatus;
@@ -156,6 +157,10 @@ public final class DataLaneFixture implements AutoCloseable {
         startWorker(0);
         startWorker(1);
         assignShards(0);
+    }
+
+    public void deleteHistories() {
+        cluster.deleteTopic(SyncTopic.HISTORIES.topic());
     }
 
     public SimulatedOffsetSyncs getOffsetSyncs(int workerIndex) {

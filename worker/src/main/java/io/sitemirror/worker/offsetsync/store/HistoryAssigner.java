@@ -183,12 +183,13 @@ public final class HistoryAssigner implements OriginHistories {
                     .allMatch(
                             later -> findEntry(history, partition, later.leaderEpoch(), later.leaderEpoch()) == null)) {
                 HistoryEntry predecessor = findEntry(result, partition, 0, previousEpoch);
+                long rootId = start.offset() == 0 ? store.getRootId() : HistoryEntry.NO_ID;
                 result = result.startEpoch(
                         random.nextLong() | 1,
                         partition.topicId(),
                         start.leaderEpoch(),
                         start.offset(),
-                        predecessor == null ? HistoryEntry.NO_ID : predecessor.id());
+                        predecessor == null ? rootId : predecessor.id());
             }
             previousEpoch = start.leaderEpoch();
         }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.sitemirror.worker.history.HistoryCodec;
+import io.sitemirror.worker.history.HistoryEntry;
 import io.sitemirror.worker.history.OriginHistory;
 import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
@@ -29,6 +30,7 @@ import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -123,6 +125,15 @@ public final class HistoryStore {
                 }
             });
         }
+    }
+
+    /**
+     * Returns the ID that precedes the first record of every log. A restore keeps it, so two chains that start with it and
+     * then differ have no common record. After a deletion of the stored histories, new chains start with another.
+     */
+    long getRootId() {
+        Uuid topicId = readers.getTopicId();
+        return topicId == null ? HistoryEntry.NO_ID : topicId.getLeastSignificantBits() << 1;
     }
 
     /** Discards all histories and reads them again, as is necessary whenever the cluster may have been restored. */

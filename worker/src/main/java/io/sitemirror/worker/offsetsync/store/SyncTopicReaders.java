@@ -97,6 +97,12 @@ final class SyncTopicReaders {
         }
     }
 
+    /** Returns null unless the topic is known to exist. */
+    @Nullable
+    Uuid getTopicId() {
+        return topicId;
+    }
+
     private void applyTopicId(@Nullable Uuid currentId) {
         checkScheduled = false;
         if (!checked || !Objects.equals(currentId, topicId)) {

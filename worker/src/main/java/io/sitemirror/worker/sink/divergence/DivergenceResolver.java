@@ -92,10 +92,13 @@ public final class DivergenceResolver implements Cancellable {
                     divergence.previous().offset());
             return;
         }
+        RecordFingerprint commonRecord = result.lastCommonRecord();
         subscriber.resolveDivergence(
-                result.resumePosition(),
-                result.lastCommonRecord(),
-                result.firstLostOffset(),
+                foundEnd,
+                commonRecord,
+                Math.max(
+                        result.firstLostOffset(),
+                        commonRecord == null ? 0 : commonRecord.coordinates().offset() + 1),
                 divergence.previous().offset());
     }
 
