@@ -1,5 +1,6 @@
 package io.sitemirror.testbed.chaos;
 
+import java.nio.charset.StandardCharsets;
 import io.sitemirror.testbed.bench.Experiment;
 import io.sitemirror.testbed.checker.HistoryChecker;
 import io.sitemirror.testbed.launcher.Testbed;
@@ -62,12 +63,12 @@ final class GroupChanges {
         waitForPositions(deleted, Duration.ZERO, AdminGroup.NO_POSITION, HIGH, HIGH);
         deleted.commitPosition(home, LOW);
         waitForPositions(deleted, MAX_AGE, LOW, LOW, LOW);
-        runFailover(conflicting);
+        runCommand("failover", "--to", home, conflicting);
         waitForPositions(conflicting, MAX_AGE, HIGH, HIGH, HIGH);
     }
 
-    /** The positions show the command's effect, so its exit code is not checked. */
-    private void runFailover(AdminGroup group) throws InterruptedException {
+    /** Returns the output of a command for {@code group}. The positions show its effect, so its exit code is not checked. */
+    private String runCommand(String name, String siteOption, int site, AdminGroup group) throws InterruptedException {
         ProcessBuilder command = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "-Xmx128m",
@@ -75,20 +76,20 @@ final class GroupChanges {
                         "-cp",
                         System.getProperty("java.class.path"),
                         Main.class.getName(),
-                        "failover",
+                        name,
                         "--config",
                         experiment.getTestbed().getConfigFile().toString(),
-                        "--to",
-                        Testbed.SITES.get(home),
+                        siteOption,
+                        Testbed.SITES.get(site),
                         "--group",
                         group.getGroupId())
-                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-                .redirectError(ProcessBuilder.Redirect.DISCARD);
+                .redirectErrorStream(true);
         try {
             Process process = command.start();
             try {
-                int exitCode = process.waitFor();
-                experiment.printStep("  failover of " + group.getGroupId() + " has exited with " + exitCode);
+                String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+                process.waitFor();
+                return output;
             } finally {
                 process.destroyForcibly();
             }
@@ -103,6 +104,9 @@ final class GroupChanges {
         List<String> differences = findDifferences(group, expected);
         while (!differences.isEmpty()) {
             if (experiment.getTimeMs() >= deadlineMs) {
+                for (int site = 0; site < Testbed.SITES.size(); site++) {
+                    experiment.printStep(runCommand("positions", "--site", site, group));
+                }
                 throw new Experiment.StepTimeoutException(
                         group.getGroupId() + " has " + String.join("; ", differences));
             }
