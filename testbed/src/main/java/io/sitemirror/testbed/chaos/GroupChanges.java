@@ -1,6 +1,5 @@
 package io.sitemirror.testbed.chaos;
 
-import java.nio.charset.StandardCharsets;
 import io.sitemirror.testbed.bench.Experiment;
 import io.sitemirror.testbed.checker.HistoryChecker;
 import io.sitemirror.testbed.launcher.Testbed;
@@ -8,6 +7,7 @@ import io.sitemirror.testbed.load.AdminGroup;
 import io.sitemirror.worker.cli.Main;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;

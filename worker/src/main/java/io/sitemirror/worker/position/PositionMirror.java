@@ -320,6 +320,7 @@ final class PositionMirror {
             complete &= shardNanos != null;
         }
         source.translatedNanos = translatedNanos;
+        unvalidatedNanos = Math.min(unvalidatedNanos, source.importer.findOldestOpenCommitNanos(translatedNanos));
         if (complete && !source.initialImportComplete) {
             source.snapshotNanos = Math.min(source.snapshotNanos, nowNanos);
             boolean pending = shards.stream()

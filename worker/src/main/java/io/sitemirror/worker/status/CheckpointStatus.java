@@ -9,7 +9,8 @@ package io.sitemirror.worker.status;
  * @param translatedPositions positions committed since the worker started
  * @param ageMs time since all commits at {@code source} were last known to be translated; it rises while nothing arrives
  * @param initialImportComplete whether the state of {@code source} was translated once since the worker started
- * @param validationDelayMs the part of {@code ageMs} that is due to clamped positions which wait for a copy's next record
+ * @param validationDelayMs the part of {@code ageMs} that is due to clamped positions which wait for a copy's next
+ *     record, or to commits at {@code source} that wait for their transaction's marker
  */
 public record CheckpointStatus(
         String source,

@@ -12,5 +12,8 @@ public interface ExchangeState {
 
     void importFacts(String sender, ReplicatedGroup facts);
 
+    /** Returns when the oldest commit of an application's transaction without a marker was read, or the maximum. */
+    long getOldestOpenCommitNanos();
+
     int countPositions();
 }

@@ -10,6 +10,7 @@ import io.sitemirror.worker.position.session.ShardPosition;
 import io.sitemirror.worker.position.wire.CheckpointEncoder;
 import io.sitemirror.worker.position.wire.MessageCompression;
 import io.sitemirror.worker.proto.CheckpointRequest;
+import io.sitemirror.worker.proto.CheckpointUpdate;
 import io.sitemirror.worker.runtime.Scheduler;
 import java.io.IOException;
 import java.time.Duration;
@@ -152,7 +153,9 @@ public final class ExportSession implements ConnectionHandler, ExportTarget {
         resetObsoleteTables();
         BitSet completeShards = new BitSet();
         long completeNanos = nowNanos;
+        long openCommitNanos = Long.MAX_VALUE;
         for (ExchangeShard shard : List.copyOf(exports.keySet())) {
+            openCommitNanos = Math.min(openCommitNanos, shard.getState().getOldestOpenCommitNanos());
             if (shard.getCaughtUpNanos() > nowNanos - MAX_TAIL_LAG_NANOS && encodePositions(shard)) {
                 long unconvertedNanos = shard.getOldestUnconvertedNanos();
                 // While a replayed commit waits, the target keeps the time that the former owner reported.
@@ -164,11 +167,15 @@ public final class ExportSession implements ConnectionHandler, ExportTarget {
         }
         pollPending = false;
         updateNanos = encoder.isFull() ? updateNanos : nowNanos;
-        connection.send(Unpooled.wrappedBuffer(MessageCompression.compress(encoder.finishUpdate()
-                .setSendTimeMs(clock.getCurrentTimeMillis())
-                .setCompleteShards(ByteString.copyFrom(completeShards.toByteArray()))
-                .setCompleteAfterMs(Math.floorDiv(completeNanos - pollNanos, 1_000_000L))
-                .build())));
+        CheckpointUpdate.Builder update = encoder.finishUpdate();
+        if (openCommitNanos != Long.MAX_VALUE) {
+            update.setOpenCommitAfterMs(Math.floorDiv(openCommitNanos - pollNanos, 1_000_000L));
+        }
+        connection.send(
+                Unpooled.wrappedBuffer(MessageCompression.compress(update.setSendTimeMs(clock.getCurrentTimeMillis())
+                        .setCompleteShards(ByteString.copyFrom(completeShards.toByteArray()))
+                        .setCompleteAfterMs(Math.floorDiv(completeNanos - pollNanos, 1_000_000L))
+                        .build())));
     }
 
     private void changeSubscription(CheckpointRequest.Shards shards) throws IOException {

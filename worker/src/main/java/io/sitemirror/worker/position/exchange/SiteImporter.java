@@ -36,11 +36,15 @@ import org.jspecify.annotations.Nullable;
  * starts with the full state, so a delayed update of a previous owner cannot replace a newer one.
  */
 public final class SiteImporter {
+    /** Keeps an invalid value from overflowing. */
+    private static final long MAX_OPEN_COMMIT_AGE_MS = TimeUnit.DAYS.toMillis(365);
+
     /** All commits before {@code completeNanos} have arrived for the local shards in {@code targets}. */
     private record Coverage(Map<Integer, ExchangeShard> targets, long completeNanos) {}
 
     private final Map<WorkerInfo, Session> sessions = new LinkedHashMap<>();
     private final Map<Integer, Coverage> coverageBySourceShard = new HashMap<>();
+    private final OpenCommitAge openCommits = new OpenCommitAge();
     private final Transport transport;
     private final Scheduler scheduler;
     private final String localSite;
@@ -113,6 +117,11 @@ public final class SiteImporter {
         return owners.isEmpty() ? null : receivedNanos;
     }
 
+    /** See {@link OpenCommitAge#findOldestNanos}. */
+    public long findOldestOpenCommitNanos(long translatedNanos) {
+        return openCommits.findOldestNanos(translatedNanos);
+    }
+
     /** Returns when a worker of the source last accepted a connection or answered a poll. */
     public long getContactNanos() {
         return contactNanos;
@@ -178,6 +187,10 @@ public final class SiteImporter {
                 if (target != null) {
                     target.getState().importRow(sourceSite, row);
                 }
+            }
+            if (update.hasOpenCommitAfterMs()) {
+                long afterMs = Math.max(update.getOpenCommitAfterMs(), -MAX_OPEN_COMMIT_AGE_MS);
+                openCommits.addReport(pollNanos + TimeUnit.MILLISECONDS.toNanos(afterMs), contactNanos);
             }
             Coverage coverage = new Coverage(
                     polledTargets,

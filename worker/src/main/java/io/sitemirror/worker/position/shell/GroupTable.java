@@ -42,6 +42,9 @@ final class GroupTable implements GroupListener {
     final Set<TrackedGroup.Block> blocksToStore = new LinkedHashSet<>();
     final Set<SubscriptionKey> subscriptionsToStore = new LinkedHashSet<>();
 
+    /** The mirrored positions in applications' open transactions, with the time since when, oldest first. */
+    final Map<TrackedPosition, Long> openCommitsSinceNanos = new LinkedHashMap<>();
+
     /** The groups with a change that must be stored at once. */
     final Set<TrackedGroup> groupsAwaitingStore = new LinkedHashSet<>();
 

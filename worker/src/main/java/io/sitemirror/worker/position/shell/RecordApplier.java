@@ -59,6 +59,11 @@ final class RecordApplier implements OffsetsListener<TrackedPosition> {
     @Override
     public void addOpenCommits(TrackedPosition position, int count) {
         position.openCommitCount += count;
+        if (position.openCommitCount == 0) {
+            table.openCommitsSinceNanos.remove(position);
+        } else if (position.group.isIncluded() && table.getScope().includesPartition(position.partition)) {
+            table.openCommitsSinceNanos.putIfAbsent(position, table.clock.getNanoTime());
+        }
     }
 
     @Override

@@ -177,6 +177,7 @@ public final class ShardEngine implements ShardReader.Target, StoredState, Excha
 
     @Override
     public void discardBrokerState() {
+        table.openCommitsSinceNanos.clear();
         for (TrackedGroup group : table.groups.values()) {
             group.subscriptions
                     .keySet()
@@ -243,6 +244,13 @@ public final class ShardEngine implements ShardReader.Target, StoredState, Excha
         unusedGroups.evictRestartedGroup(facts);
         importer.importFacts(facts);
         unusedGroups.recordReport(sender, facts);
+    }
+
+    @Override
+    public long getOldestOpenCommitNanos() {
+        return table.openCommitsSinceNanos.isEmpty()
+                ? Long.MAX_VALUE
+                : table.openCommitsSinceNanos.values().iterator().next();
     }
 
     @Override
