@@ -62,6 +62,9 @@ would let the burst after a switch evict itself.
 - A producer's first request after SASL could not exceed 512 KiB. The gateway learned of the login only from the first other request, whose frame it refused by the limit for
   unauthenticated clients. The test had used 200 KB. A large frame now makes the gateway ask the broker first.
 - For an API that ApiVersions does not list, clients report only that the broker lacks it. The administration APIs whose responses have a message are now listed, and refused with one.
+- Exported configs gained annotations that brokers do not know, and the creation of every prepared topic on a site with ACLs failed. Only the test with real brokers saw it.
+- kafka-python 2.0.2 could not log in, because it uses version 0 of the SASL handshake. `SaslRelay` now wraps its bare tokens.
+- A listing of all topics omits a hidden origin just as a deleted one. The gateway answered with a retriable error, so `listTopics` timed out; it now asks by name.
 - A producer that named a copy waited 60 s for the topic to appear. It now gets `INVALID_TOPIC_EXCEPTION`.
 
 ## Gateway clients in `chaos`

@@ -88,15 +88,7 @@ final class SiteWatcher implements AutoCloseable {
     }
 
     private void reloadFiles() {
-        try {
-            deployment.pollChanges(site);
-        } catch (IllegalArgumentException e) {
-            problems.report(
-                    "route_removed",
-                    "routes",
-                    "The changed configuration file lacks the gateway's route: " + e.getMessage(),
-                    "Restore the route, or stop the gateway. It keeps serving, but would not start again.");
-        }
+        deployment.pollChanges(site);
         if (security.tls() != null) {
             security.tls().reloadFiles(this::getProperties, site, problems);
         }

@@ -14,11 +14,14 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 
 /** The configuration file as each site reads it, with that site's secrets, because a gateway connects to several. Thread-safe. */
 public final class Deployment {
+    private static final String REMOVED_PROBLEM = "route_removed";
+
     private final Map<String, Site> sites = new ConcurrentHashMap<>();
     private final Path configFile;
     private final Function<MirrorConfig, Collection<String>> selectSites;
@@ -87,25 +90,34 @@ public final class Deployment {
         return RouteSecurity.checkProperties(propertiesBySite);
     }
 
-    /**
-     * Applies changes of the file and of the credentials of {@code site}. It blocks while it logs in.
-     *
-     * @throws IllegalArgumentException if the file has lost the route. The previous sites stay in use.
-     */
+    /** Applies changes of the file and of the credentials of {@code site}. It blocks while it logs in. */
     public void pollChanges(String site) {
         Site loaded = loadSite(site);
         MirrorConfig previous = loaded.config.get();
         loaded.configReloader.pollFile();
         loaded.credentialsReloader.pollCredentials(loaded.clients::renewCredentials);
         MirrorConfig current = loaded.config.get();
-        if (!current.equals(previous)) {
+        if (current.equals(previous)) {
+            return;
+        }
+        try {
             selectedSites = List.copyOf(selectSites.apply(current));
             sharedConfig = current;
+            loaded.problems.clear(REMOVED_PROBLEM, "routes");
+        } catch (IllegalArgumentException e) {
+            loaded.problems.report(
+                    REMOVED_PROBLEM,
+                    "routes",
+                    "The changed configuration file lacks the gateway's route: " + e.getMessage(),
+                    "Restore the route, or stop the gateway. It keeps serving, but would not start again.");
         }
     }
 
+    /** Omits the sites that are no longer in use, for which the file may have become invalid. */
     public List<Problem> listProblems() {
-        return sites.values().stream()
+        return selectedSites.stream()
+                .map(sites::get)
+                .filter(Objects::nonNull)
                 .flatMap(site -> site.problems.getProblems().stream())
                 .distinct()
                 .toList();

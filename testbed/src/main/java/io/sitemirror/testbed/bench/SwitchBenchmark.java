@@ -14,8 +14,11 @@ import picocli.CommandLine.Option;
 final class SwitchBenchmark extends Benchmark {
     private static final int GROUP_SIZE = 4;
 
-    /** Each partition gets a record every 100 ms, which is the resolution of the pause. */
-    private static final int RECORDS_PER_SECOND = 10 * GROUP_SIZE;
+    /** The interval between a partition's records is the resolution of the pause. */
+    private static final int MAX_PARTITION_RATE = 10;
+
+    /** Each delivery is a fetch, and the members run on the cores that they measure. */
+    private static final int MAX_DELIVERY_RATE = 1_000;
 
     @Option(
             names = "--members",
@@ -34,8 +37,10 @@ final class SwitchBenchmark extends Benchmark {
 
     @Override
     void measure(Experiment experiment, Report report) throws InterruptedException {
+        int partitionRate = Math.max(1, Math.min(MAX_PARTITION_RATE, MAX_DELIVERY_RATE / memberCount));
         Measurement measurement = new Measurement(experiment);
-        try (GatewayRun run = new GatewayRun(experiment, memberCount / GROUP_SIZE, GROUP_SIZE, RECORDS_PER_SECOND)) {
+        try (GatewayRun run =
+                new GatewayRun(experiment, memberCount / GROUP_SIZE, GROUP_SIZE, GROUP_SIZE * partitionRate)) {
             run.startChecking();
             experiment.runFor(LOAD_PERIOD.multipliedBy(2));
             report.put("steady_pause_max_s", run.takeMaxPauseSeconds());
@@ -66,5 +71,10 @@ final class SwitchBenchmark extends Benchmark {
         run.waitForProgress();
         experiment.runFor(Duration.ofSeconds(2));
         report.put(fieldPrefix + "pause_max_s", run.takeMaxPauseSeconds());
+        experiment.printStep("All members have joined at %s after %s s; the longest pause was %s s"
+                .formatted(
+                        site,
+                        report.formatFigure(fieldPrefix + "rejoin_max_s"),
+                        report.formatFigure(fieldPrefix + "pause_max_s")));
     }
 }

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.CooperativeStickyAssignor;
@@ -205,6 +206,9 @@ public final class GatewayClients implements AutoCloseable {
                             clock.getTimeMs());
                 }
             }
+        } catch (IllegalStateException e) {
+            // The command prints only the message, which does not tell a fault of the client from one of the gateway.
+            throw new IllegalStateException(ExceptionUtils.getStackTrace(e), e);
         } finally {
             consumer.close(CloseOptions.timeout(CLOSE_TIMEOUT));
         }
