@@ -14,6 +14,10 @@ import java.util.stream.Stream;
 /** One seed: two groups go through random episodes on a {@link CopyingMesh}, under random faults and every oracle. */
 final class PositionSimulation {
     private static final int EPISODE_COUNT = Integer.getInteger("simulation.episodeCount", 2);
+    /** By default a failed broker's partitions get a leader among their other replicas, and no election loses a record. */
+    private static final LeaderEpochs.ElectionPolicy ELECTION_POLICY =
+            LeaderEpochs.ElectionPolicy.valueOf(System.getProperty("simulation.electionPolicy", "CLEAN_ONLY"));
+
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
 
     private static final int SHORT_MAX_OVERLAP_SECONDS = 20;
@@ -71,8 +75,7 @@ final class PositionSimulation {
                 .toList();
         activeSite = mesh.drawSite(null);
         for (CopyingSite site : mesh.sites) {
-            // A failed broker's partitions get a leader among their other replicas, and no election loses a record.
-            site.electionPolicy = LeaderEpochs.ElectionPolicy.CLEAN_ONLY;
+            site.electionPolicy = ELECTION_POLICY;
             site.coordinator.listener = (commit, logOffset, replacesOffset) -> groups.stream()
                     .filter(group -> group.name.equals(commit.group()))
                     .forEach(group -> group.checker.checkTranslation(site, commit, logOffset, replacesOffset));

@@ -44,29 +44,34 @@ class RestoreInBacklogTest {
     }
 
     @ParameterizedTest
-@ValueSource(strings = {"north", "east"})
-void originWhoseBackupHasNoRecordOfThePartitionPassesNoNewRecord(String siteName) {
-  north.addPartition(PARTITION.topic());
-  north.producedTopics.clear();
-  mesh.sites.forEach(site -> site.feedValidatesEpoch = true);
-  Runnable restore = backUpNorth();
-  NumberedLog origin = north.findLog(PARTITION);
-  origin.appendRecords(20);
-  resumeCopying(0);
-  NumberedLog log = mesh.getSite(siteName).findLog(PARTITION);
-assertThat(log.getEndIndex()).isEqualTo(20);
-mesh.getSite(siteName).coordinator.commitOffset(GROUP, log.partition, new OffsetAndMetadata(log.toOffset(15), Optional.of(log.log.getLeaderEpoch()), ""));
-  mesh.advanceSeconds(12);
-  mesh.sites.forEach(site -> site.feedStalled = true);
+    @CsvSource({"north, false", "east, false", "north, true"})
+    void originWhoseBackupHasNoRecordOfThePartitionPassesNoNewRecord(String siteName, boolean streams) {
+        north.addPartition(PARTITION.topic());
+        north.producedTopics.clear();
+        mesh.sites.forEach(site -> site.feedValidatesEpoch = true);
+        Runnable restore = backUpNorth();
+        NumberedLog origin = north.findLog(PARTITION);
+        origin.appendRecords(20);
+        resumeCopying(0);
+        NumberedLog log = mesh.getSite(siteName).findLog(PARTITION);
+        assertThat(log.getEndIndex()).isEqualTo(20);
+        mesh.getSite(siteName)
+                .coordinator
+                .commitOffset(
+                        GROUP,
+                        log.partition,
+                        new OffsetAndMetadata(log.toOffset(15), Optional.of(log.log.getLeaderEpoch()), ""));
+        mesh.advanceSeconds(12);
+        mesh.sites.forEach(site -> site.feedStalled = !streams);
 
-  restore.run();
-  origin.appendRecords(40);
-  north.restoreWorkers();
-  mesh.advanceSeconds(15);
+        restore.run();
+        origin.appendRecords(40);
+        north.restoreWorkers();
+        mesh.advanceSeconds(15);
 
-  assertThat(fetchIndex(north)).isZero();
-}
-/** Harbor's copy ends before the backup does. */
+        assertThat(fetchIndex(north)).isZero();
+    }
+    /** Harbor's copy ends before the backup does. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void recordFilterDropsNoNewRecord(boolean runsAtHarbor) throws Exception {

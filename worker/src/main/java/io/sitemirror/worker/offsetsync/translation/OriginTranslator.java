@@ -98,8 +98,8 @@ final class OriginTranslator extends PartitionTranslator {
             long groupOffset,
             long readEndOffset) {
         OriginPosition retainedEnd = hasOtherRoot(history, position)
-   ? new OriginPosition(position.topicId(), OriginPosition.UNKNOWN_EPOCH, 0)
-   : Objects.requireNonNullElse(history.findRetainedEnd(position), position.toOriginPosition());
+                ? new OriginPosition(position.topicId(), OriginPosition.UNKNOWN_EPOCH, 0)
+                : Objects.requireNonNullElse(history.findRetainedEnd(position), position.toOriginPosition());
         LocalPosition result = findLocalPosition(retainedEnd, gaps, groupOffset, readEndOffset);
         return result != null && result.kind() == Kind.EXACT && retainedEnd.offset() < position.offset()
                 ? new LocalPosition(result.offset(), Kind.DIVERGED)
@@ -107,19 +107,25 @@ final class OriginTranslator extends PartitionTranslator {
     }
 
     /**
- * Returns whether no history ID links {@code position} to this log. A restore from a backup that had no record of the
- * partition, or no IDs, leaves no common entry, and can reuse every leader epoch.
- */
-private static boolean hasOtherRoot(OriginHistory history, HistoryPosition position) {
-  List<HistoryEntry> chain = history.listChain(position.historyId());
-  if (chain.isEmpty() || history.chain().isEmpty()) {
-    return false;
-  }
-  HistoryEntry root = history.chain().get(0);
-  return root.predecessorId() == HistoryEntry.NO_ID && chain.get(0).predecessorId() == HistoryEntry.NO_ID
-     && root.topicId().equals(position.topicId()) && root.id() != chain.get(0).id();
-}
-@Override @Nullable ConvertedCommit convertOffset(long offset, int leaderEpoch) {
+     * Returns whether no history ID links {@code position} to this log. A restore from a backup that had no record of the
+     * partition, or no IDs, leaves no common entry, and can reuse every leader epoch.
+     */
+    private static boolean hasOtherRoot(OriginHistory history, HistoryPosition position) {
+        List<HistoryEntry> chain = history.listChain(position.historyId());
+        if (chain.isEmpty() || history.chain().isEmpty()) {
+            // Without a chain, the log has had no record with an ID.
+            return !chain.isEmpty();
+        }
+        HistoryEntry root = history.chain().get(0);
+        return root.predecessorId() == HistoryEntry.NO_ID
+                && chain.get(0).predecessorId() == HistoryEntry.NO_ID
+                && root.topicId().equals(position.topicId())
+                && root.id() != chain.get(0).id();
+    }
+
+    @Override
+    @Nullable
+    ConvertedCommit convertOffset(long offset, int leaderEpoch) {
         OriginPosition position = findOriginPosition(offset, leaderEpoch);
         return position == null ? null : new ConvertedCommit(position, true, null);
     }

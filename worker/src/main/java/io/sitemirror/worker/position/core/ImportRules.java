@@ -68,11 +68,11 @@ final class ImportRules {
             if (newRewind
                     && converted != null
                     && isFurthest(converted, former)
-                    && CommitRules.isPassedByRestart(position, converted, received)) {
+                    && OverlapRules.isPassedByRestart(position, converted, received)) {
                 CommitRules.exportOffset(
                         update,
                         position,
-                        CommitRules.declareConflict(update, position, List.of(received.getSite()), event.timeMs()),
+                        OverlapRules.declareConflict(update, position, List.of(received.getSite()), event.timeMs()),
                         event.timeMs());
             }
             if (received.version().isDeleted() && (position.hasFlag(Flag.USED) || ranHere)) {
