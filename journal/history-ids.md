@@ -43,7 +43,7 @@ would copy that whole epoch again. An epoch gets an ID only once it has a record
 |---|---|
 | Only the group state machine puts IDs into checkpoints | When it is the only engine, delete `markReusedEpoch`, `OriginReturns` and the `CopyEnd` verdicts. `withPassedGaps` and `limitAmbiguousTranslation` still serve positions without an ID. |
 | A gap has no ID | Its start counts only if one history fits it, so restoring one backup twice can repeat a tail |
-| A peer's copy sends no IDs | Send the segment's chain with `CopyFound` |
+| A backup that lacks an ID gives the same records two | Derive no order from such a pair, as [peers](peer-copies.md) do |
 | A restore within one leader epoch keeps its ID and incarnation | None known; see the first wrong guess |
 
 ## Cost

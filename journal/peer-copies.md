@@ -37,7 +37,7 @@ was rejected: it carries ACLs, and a certificate proves only the last hop.
 
 ## Wrong guesses
 
-- An empty copy should also get former topics from its peer. Then two sites whose copies are deleted one after the other refill each other, and a recreated topic's old records can never be removed.
+- An empty copy must not get former topics from its peer, because two copies that are deleted one after the other would refill each other. That missed P8 for a copy that started late. Pausing the topic removes them.
 - Serving whatever the origin lacks is harmless. A peer that has missed a tombstone would return the deleted key to a rebuilt copy, so merely compacted records are not served at a new epoch.
 - A connected peer answers within 15 s. Its answer queues behind the records of other partitions: at 3 Mbit/s, 29 of 40 partitions of a recreated topic timed out, and lacked 600 records each for good.
   The simulation had too few partitions to show it. Only the peer's own report of a stall, or a missing connection, now counts towards the timeout.
@@ -54,39 +54,59 @@ was rejected: it carries ACLs, and a certificate proves only the last hop.
 
 The relay starts 7.5 s after the cut, so the margin to 10 s is small. The union merge of `position.shell` relays every checkpoint, and makes this code obsolete.
 
-## Seeds
+## Closing the exemptions
 
-Seeds 0 to 99,999 ran with the code of `6aecd688`, and 43 failed.
+At `6aecd688`, 43 of 100,000 seeds failed, and 331 of 3,000 missed P8 after one of eight triggers that the simulation exempted. It also avoided three histories.
+Almost all had one cause: a peer served only one segment, from a record that it still held, up to its first hole.
 
-| Seeds | Failure |
+| Seed at `6aecd688` | Cause | Change |
+|---|---|---|
+| 54057, 98167 (skip) | The backup was older than the first history ID, so the two chains had no common ID. Leader epochs then give an upper bound of the common records, which the resolver took for their end. | Only a common ID outweighs the search |
+| 60065 (repeat) | The backup of the IDs was later than that of the log, so a reissued epoch inherited a lost ID and a wrong end | The origin checks its chain's head against the log once per start and outage |
+| 79354 (skip) | East accepted a position that compaction kept it from verifying, and Harbor took East's segment | A range that cannot be compared is copied again if a restore is evident |
+
+The first suspicion was that a target accepted a peer's stream before the origin had validated its rewind. Refusing the peer there hid East's own skip and missed P8 elsewhere, so it was removed again.
+
+`CopyMatcher` replaced the rules by segment. It finds the segment with the target's last record and offers all that follows in the peer's order, which is the order of time without a clock.
+
+| Option | Verdict |
 |---|---|
-| 54057, 98167 | P2: a record was skipped |
-| 79354 | P2: a record was skipped. After a restore, Harbor rewound to a position without a last record, and accepted a peer's stream there before the origin had validated that position. |
-| 60065 | P2: a record was repeated |
-| 39 others | P8 was missed without a trigger of `OpenMiss`. They were not examined one by one. In earlier samples, the causes were a former owner's delayed batch, a reused leader epoch, and a peer that did not answer. |
+| Merge both copies by (incarnation, leader epoch, offset) | Not built. Incarnations rise only after a target has reported the lost history, and records of `023d4171` have none. |
+| The peer announces each hole, and the target decides | Not built. A compacted copy has a hole before most records. The request says what the origin lacks instead. |
+| Pass a cleaner's holes only after a site is declared lost | Rejected. The result equals that of the target's own cleaner, unless a tombstone has expired, and a hot compacted topic would never fill by itself. |
+| Wait for an unreachable peer at every gap | Rejected. Harbor's outage would stop East's copies at North's next leader election. |
+| Wait if the target remembers that the peer had more | Not built. A takeover forgets it, and a partition whose fill had not begun never knew. |
+| Ask through the origin | Chosen. An independent test lost 13 of 41 partitions' tails while only the path to the holder was cut. Only the answer crosses the origin, so P3 holds. |
+| `lost: true` under the site | Not built. About 30 readers of `sites` would each have to ignore it. A lost site is a removed one, and six readers also see `lost-sites`. |
 
-In 3,000 seeds, 331 missed P8 after a trigger of `OpenMiss`. A seed counts for each trigger of the episode in which it missed.
+### Why the rest is outside P8
 
-| Trigger | Seeds |
-|---|---|
-| `PEER_COMPACTED` | 175 |
-| `PEER_UNREACHABLE` | 169 |
-| `EPOCH_START_COMPACTED` | 47 |
-| `ORIGIN_UNVERIFIED` | 45 |
-| `COPY_NOT_STARTED` | 23 |
-| `SECOND_TAIL_AFTER_RESTORE` | 19 |
-| `PEER_TRIMMED` | 15 |
-| `LAST_RECORD_COMPACTED` | 1 |
+A target that has appended a later record cannot insert an earlier one. It passes a gap unasked only if neither it nor the origin has reached the holder for 3 s, or the holder's brokers have not answered for 15 s.
+That site was not reachable when the decision fell due, and P2 requires the later records. The simulation excuses exactly the records that the origin lacked during such an interval.
 
-The simulation avoids three further misses instead of counting them. It lets both copies learn of a divergence before the next outage, gives them a common record after a restore, and lets delayed broker requests
-arrive before the origin returns. It permits repeats once a tail was lost and records were removed, and then also skips at a site that reports `origin_unverified`; both limits are older.
+A killed worker's delayed batch can reach a copy after both sites have answered. No site held it when the target passed, so episodes with delayed requests do not require the records that no site had at the origin's return.
+
+Records that a cleaner has removed at any site are superseded, and are not required. Records that the peer's retention has deleted are held by no site.
+
+### Wrong guesses
+
+- An origin that reports deleted offsets has validated the position. It cannot, so the peer's later segments may start below it.
+- Two IDs mean two histories. A backup between an epoch's first record and its ID gives the same records two. Such a pair now proves nothing.
+- A segment may take the origin's head as soon as no divergence is found. Without a common ID, that relabelled a lost tail as current, and a peer then continued it by ID and skipped records.
+- The cached leader epoch shows that a chain's head is too late. After a clean election it can be older than the chain: 5 of 12,000 position seeds repeated records.
+- When both sites hold an unordered lost tail, each may take the other's. Both then have the same records in opposite orders. Timestamps decide now.
+- A segment that the peer started after the target's last record is new to the target. A second unclean election brings a tail back under another ID. `LostTailIT` found the repeat; the simulation has no such fault.
+- Any record that a peer would serve is a reason to wait for it. About 1 in 40 seeds then waited for records that the origin had.
+
+SEEDS
 
 ## Next steps
 
-1. The skips and the repeat after a restore. In seed 54057, North is restored to offset 33, the first `Divergence` has a `retainedEnd` of 370, and the resolver continues there without a last record. No peer's stream is involved.
-2. Let an operator declare a site lost. A peer may then resolve a start, pass its holes, and relay its losses and segment starts. That closes three rows of the known issues, and lets a new site get a removed origin's topics.
-   It needs sink shards for an origin that is not configured, or a setting that keeps the site in the file.
-3. Send history IDs with a peer's records. They would replace the minimum leader epoch and the comparison of a last record that the peer has trimmed, and spare the question at a clean election.
-4. `status` shows the relayed checkpoints of a dead path as stale, and the assignment of the far site is not relayed.
-5. `CopyRequests.getMap` casts the recorder's map. `offsetsync` should expose the segments through an interface.
-6. The cost of the question at each leader epoch was not measured at 3,000 partitions. The peer reads up to 1 MiB per question.
+1. A former owner's delayed batch can reach the peer's copy after the peer has answered. The answer would have to wait for the fence of the peer's next append.
+2. Give history entries the origin's time. That would order two lost tails without record timestamps, and replace `LATER_RECORD` and `RECORDS_IF_LATER`.
+3. `status` shows the relayed checkpoints of a dead path as stale. With `flows`, it also shows the relayed records as lagging.
+4. Report an incident when a peer returns with records that the target has passed.
+5. With four or more sites, ask the other peers at each new leader epoch of a peer's stream.
+6. `status` has no row for a lost origin, so a new site shows no progress, and is ready before its copies of that origin exist.
+7. `CopyRequests.getMap` casts the recorder's map. `offsetsync` should expose the segments through an interface.
+8. The cost of the question at each leader epoch was not measured at 3,000 partitions. It carries up to 1 KB, and the peer reads up to 1 MiB.
