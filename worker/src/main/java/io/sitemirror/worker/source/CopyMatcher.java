@@ -468,7 +468,8 @@ final class CopyMatcher {
             @Nullable RecordFingerprint next,
             Hole hole,
             BiPredicate<Hole, Long> mayPass) {
-        if (next == null && isLoss(hole)) {
+        // Only its first record shows whether the target already holds a segment.
+ if (next == null && (isLoss(hole) || (restart != null && target.lastRecord() != null))) {
             return null;
         }
         OriginPosition lossEnd = null;
