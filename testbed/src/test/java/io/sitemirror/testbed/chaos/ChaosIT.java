@@ -36,7 +36,9 @@ class ChaosIT {
                     FaultKind.PAUSE_COORDINATOR,
                     FaultKind.EMPTY_DISK,
                     FaultKind.ONE_WAY_LINK,
-                    FaultKind.DARK_SITE)
+                    FaultKind.DARK_SITE,
+                    FaultKind.LOST_SITE,
+                    FaultKind.CUT_PATH)
             .filter(kind -> REPLICATED || kind.getScope() != FaultKind.Scope.BROKER)
             .map(FaultKind::toString)
             .toList();
@@ -76,7 +78,7 @@ class ChaosIT {
                 .as("switches in %s", report)
                 .isPositive();
         assertThat(report.required("gateway_write_count").asInt()).isPositive();
-        for (String promise : List.of("P2", "P3", "P4", "P7")) {
+        for (String promise : List.of("P2", "P3", "P4", "P7", "P8")) {
             assertThat(report.at("/promises/" + promise + "/outcome").asText())
                     .as(promise)
                     .isEqualTo("held");

@@ -469,7 +469,7 @@ final class CopyMatcher {
             Hole hole,
             BiPredicate<Hole, Long> mayPass) {
         // Only its first record shows whether the target already holds a segment.
- if (next == null && (isLoss(hole) || (restart != null && target.lastRecord() != null))) {
+        if (next == null && (isLoss(hole) || (restart != null && target.lastRecord() != null))) {
             return null;
         }
         OriginPosition lossEnd = null;

@@ -190,8 +190,8 @@ class PeerCopyTest {
 
     /** The origin gives the tail's leader epoch another ID when a second unclean election brings it back. */
     @ParameterizedTest
- @ValueSource(booleans = {false, true})
- void getsNoTailTwiceThatReturnsToTheOrigin(boolean followsPeer) {
+    @ValueSource(booleans = {false, true})
+    void getsNoTailTwiceThatReturnsToTheOrigin(boolean followsPeer) {
         SimulatedLog origin = partition.getOriginLog();
         sites.isolate(sites.east);
         origin.electLeader();
@@ -206,10 +206,11 @@ class PeerCopyTest {
         sites.advanceMillis(10_000);
 
         if (followsPeer) {
- sites.heal(sites.east, sites.harbor);
- sites.advanceMillis(10_000);
- }
- sites.north.restartWorker(0, () -> { origin.restoreSnapshot(5, 1);
+            sites.heal(sites.east, sites.harbor);
+            sites.advanceMillis(10_000);
+        }
+        sites.north.restartWorker(0, () -> {
+            origin.restoreSnapshot(5, 1);
             origin.appendRecords(tail);
             origin.restoreSnapshot(8, 3);
         });
@@ -221,7 +222,9 @@ class PeerCopyTest {
         sites.advanceMillis(15_000);
 
         assertHarborHas(9);
- assertThat(sites.harbor.problems.getProblems()).extracting(Problem::cause).anyMatch(cause -> cause.startsWith("The origin lost offsets 5 to 5."));
+        assertThat(sites.harbor.problems.getProblems())
+                .extracting(Problem::cause)
+                .anyMatch(cause -> cause.startsWith("The origin lost offsets 5 to 5."));
     }
 
     @Test

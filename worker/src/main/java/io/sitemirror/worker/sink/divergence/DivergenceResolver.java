@@ -95,8 +95,11 @@ public final class DivergenceResolver implements Cancellable {
         RecordFingerprint commonRecord = result.lastCommonRecord();
         long lostEndOffset = divergence.previous().offset();
         // A common record beyond the copy's position is in an earlier segment, and the later one is lost.
-        long commonEndOffset = commonRecord == null || foundEnd.offset() > lostEndOffset ? 0 : commonRecord.coordinates().offset() + 1;
-        subscriber.resolveDivergence(foundEnd, commonRecord, Math.max(result.firstLostOffset(), commonEndOffset), lostEndOffset);
+        long commonEndOffset = commonRecord == null || foundEnd.offset() > lostEndOffset
+                ? 0
+                : commonRecord.coordinates().offset() + 1;
+        subscriber.resolveDivergence(
+                foundEnd, commonRecord, Math.max(result.firstLostOffset(), commonEndOffset), lostEndOffset);
     }
 
     @Override
