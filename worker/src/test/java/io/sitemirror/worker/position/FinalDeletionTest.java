@@ -81,10 +81,8 @@ class FinalDeletionTest extends CommitScenario {
         deleteGroup(east);
         mesh.advanceSeconds(10);
 
-        assertPositions(200, selectAfterDeletion(200), 200);
-        assertThat(mesh.sites)
-                .map(site -> site.fetchPosition(GROUP, "east"))
-                .containsExactly(-1L, selectAfterDeletion(0), 0L);
+        assertPositions(200, -1, 200);
+        assertThat(mesh.sites).map(site -> site.fetchPosition(GROUP, "east")).containsExactly(-1L, -1L, 0L);
     }
 
     @Test
@@ -204,10 +202,10 @@ class FinalDeletionTest extends CommitScenario {
         deleteGroup(deletedAtEast ? east : north);
         mesh.advanceSeconds(10);
 
-        assertPositions(deletedAtEast ? 300 : selectAfterDeletion(300), deletedAtEast ? -1 : 300, 300);
+        assertPositions(deletedAtEast ? 300 : -1, deletedAtEast ? -1 : 300, 300);
         assertThat(mesh.sites)
                 .map(site -> site.fetchPosition(GROUP, "east"))
-                .containsExactly(deletedAtEast ? 7L : selectAfterDeletion(7), deletedAtEast ? -1L : 7L, 7L);
+                .containsExactly(deletedAtEast ? 7L : -1L, deletedAtEast ? -1L : 7L, 7L);
     }
 
     @Test
@@ -286,7 +284,7 @@ class FinalDeletionTest extends CommitScenario {
         }
         mesh.advanceSeconds(20);
 
-        assertPositions(950, keepsRunning ? 950 : selectAfterDeletion(950), 950);
+        assertPositions(950, keepsRunning ? 950 : -1, 950);
     }
 
     @ParameterizedTest

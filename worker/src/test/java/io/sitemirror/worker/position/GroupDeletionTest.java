@@ -161,7 +161,7 @@ class GroupDeletionTest extends CommitScenario {
         mesh.restoreAll();
         mesh.advanceSeconds(15);
 
-        assertPositions(selectAfterDeletion(900), 900, 900);
+        assertPositions(-1, 900, 900);
     }
 
     @ParameterizedTest

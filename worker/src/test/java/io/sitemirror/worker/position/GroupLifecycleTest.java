@@ -37,7 +37,7 @@ class GroupLifecycleTest extends CommitScenario {
         east.leaveGroup(GROUP);
         mesh.advanceSeconds(10);
 
-        assertPositions(selectAfterDeletion(200), 200, 200);
+        assertPositions(-1, 200, 200);
     }
 
     @ParameterizedTest

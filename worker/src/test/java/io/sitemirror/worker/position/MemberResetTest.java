@@ -16,11 +16,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** KafkaJS resets a stopped group by joining it with one plain topic, and commits -1 for the log end. */
+/**
+ * KafkaJS resets a stopped group by joining it with one plain topic, and commits -1 for the log end.
+ * Workers take that topic for the subscription, so {@code failover} refuses the move.
+ */
 class MemberResetTest extends CommitScenario {
-    /** The state machine takes the plain topic of a reset for the group's subscription. */
-    private final State stateAfterReset = State.WOULD_SKIP;
-
     @BeforeEach
     void readAllOriginsAtNorth() {
         north.joinGroup(GROUP, SimulatedMesh.SITE_NAMES);
@@ -63,24 +63,24 @@ class MemberResetTest extends CommitScenario {
 
     @ParameterizedTest
     @ValueSource(longs = {-2, -1, 40})
-    void resetDoesNotReplaceTheSubscription(long offset) {
+    void resetMakesFailoverRefuse(long offset) {
         resetAsMember(offset);
 
-        assertThat(runFailoverToEast()).isEqualTo(stateAfterReset);
+        assertThat(runFailoverToEast()).isEqualTo(State.WOULD_SKIP);
     }
 
     @ParameterizedTest
     @ValueSource(longs = {-2, -1, 40})
-    void resetWithAnotherAssignorDoesNotReplaceTheSubscription(long offset) {
+    void resetWithAnotherAssignorMakesFailoverRefuse(long offset) {
         resetAsMember(offset, "range");
 
-        assertThat(runFailoverToEast()).isEqualTo(stateAfterReset);
+        assertThat(runFailoverToEast()).isEqualTo(State.WOULD_SKIP);
     }
 
     @Test
-    void resetToALaterOffsetDoesNotReplaceTheSubscription() {
+    void resetToALaterOffsetMakesFailoverRefuse() {
         resetAsMember(400);
-        assertThat(runFailoverToEast()).isEqualTo(stateAfterReset);
+        assertThat(runFailoverToEast()).isEqualTo(State.WOULD_SKIP);
     }
 
     @ParameterizedTest
@@ -104,9 +104,9 @@ class MemberResetTest extends CommitScenario {
         resetAsMember(-2);
 
         assertPositions(-2, 50, 50);
-        assertThat(runFailoverToEast()).isEqualTo(stateAfterReset);
+        assertThat(runFailoverToEast()).isEqualTo(State.WOULD_SKIP);
         restartWorkers(north);
-        assertThat(runFailoverToEast()).isEqualTo(stateAfterReset);
+        assertThat(runFailoverToEast()).isEqualTo(State.WOULD_SKIP);
     }
 
     @Test

@@ -33,11 +33,6 @@ abstract class PositionScenario {
         mesh.advanceSeconds(2);
     }
 
-    /** Returns the position at a site that has deleted the group. Only the legacy engine restores it at once. */
-    static long selectAfterDeletion(long restoredPosition) {
-        return -1L;
-    }
-
     void assertPositions(long atNorth, long atEast, long atHarbor) {
         assertThat(mesh.sites)
                 .map(site -> site.fetchPosition(GROUP, ORIGIN))

@@ -18,8 +18,7 @@ import org.junit.jupiter.api.Test;
 
 /**
  * A group moves between the sites while its origin has elections, loses tails and is restored from backups, and while
- * copies stall. No site may commit an offset for it beyond a record that it has not read. Only the state machine has
- * history IDs.
+ * copies stall. No site may commit an offset for it beyond a record that it has not read.
  */
 class RestoredOriginSimulationTest {
     private static final String GROUP = "billing";

@@ -45,7 +45,7 @@ public record Version(
         return new Version(site, newLineage, revision, conflictSites, fallback, seed, deletion, overrideBase);
     }
 
-    Version withRevision(long newRevision) {
+    public Version withRevision(long newRevision) {
         return new Version(site, lineage, newRevision, conflictSites, fallback, seed, deletion, overrideBase);
     }
 

@@ -126,6 +126,9 @@ final class CheckpointImporter {
         TrackedPosition position = group.findTracked(partition);
         List<Checkpoint> known = position == null ? List.of() : position.readPosition().checkpoints;
         Checkpoint checkpoint = LegacyConverter.convertCheckpoint(received, entry.legacy(), known);
+        if (checkpoint != null && sender.equals(entry.site())) {
+            checkpoint = LegacyConverter.continueRevision(checkpoint, known);
+        }
         boolean committed = checkpoint != null
                 && sender.equals(entry.site())
                 && !Checkpoint.merge(known, checkpoint).equals(known);

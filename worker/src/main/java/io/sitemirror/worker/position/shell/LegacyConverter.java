@@ -1,5 +1,6 @@
 package io.sitemirror.worker.position.shell;
 
+import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.position.core.Checkpoint;
 import io.sitemirror.worker.position.core.Group;
 import io.sitemirror.worker.position.core.GroupFacts;
@@ -58,6 +59,23 @@ final class LegacyConverter {
                 checkpoint.progress(),
                 checkpoint.metadata(),
                 0);
+    }
+
+    /**
+     * Returns {@code checkpoint}, which its own site has sent, with the revision of a {@code known} one that it has passed. Such
+     * a worker can lower its run counter after a takeover, and does not take the higher one back.
+     */
+    static Checkpoint continueRevision(Checkpoint checkpoint, List<Checkpoint> known) {
+        Version version = checkpoint.version();
+        OriginPosition position = checkpoint.progress().position();
+        long revision = known.stream()
+                .filter(other -> other.getSite().equals(version.site())
+                        && other.getLineage().equals(version.lineage())
+                        && other.progress().position().topicId().equals(position.topicId())
+                        && other.progress().position().offset() < position.offset())
+                .mapToLong(other -> other.version().revision())
+                .reduce(version.revision(), Math::max);
+        return new Checkpoint(version.withRevision(revision), checkpoint.progress(), checkpoint.metadata(), 0);
     }
 
     /** Such a lineage has one start ID. One that ends a conflict has a counter of each participant's site, at or after its start. */
