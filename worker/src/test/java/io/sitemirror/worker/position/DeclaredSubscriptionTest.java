@@ -6,6 +6,7 @@ import io.sitemirror.worker.kafka.group.CoordinatorRecords;
 import io.sitemirror.worker.kafka.group.GroupRecord;
 import io.sitemirror.worker.position.query.FailoverReport;
 import io.sitemirror.worker.position.query.FailoverReport.State;
+import io.sitemirror.worker.position.query.GroupCommandClient;
 import io.sitemirror.worker.position.query.MoveRequest;
 import io.sitemirror.worker.position.query.MoveRequest.Mode;
 import io.sitemirror.worker.topic.RemoteTopic;
@@ -88,6 +89,14 @@ class DeclaredSubscriptionTest extends CommitScenario {
         runMembers(List.of("orders", "east.orders", "harbor.orders"));
 
         assertThat(moveGroup(READER, "orders|salaries").state()).isEqualTo(State.PARTLY_MIRRORED);
+    }
+
+    @Test
+    void startGateLeavesADeletedGroupToItsResetPolicy() throws Exception {
+        new GroupCommandClient(new SimulatedCommands(mesh, report -> {}).createClient(east), Duration.ofSeconds(30)).deleteGroup(GROUP);
+
+        assertThat(checkGate(GROUP, "orders").listReadinessFailures(Set.of(State.NO_POSITION))).isEmpty();
+        assertPositions(-1, -1, -1);
     }
 
     /** The consumer has assigned all three origins, and has committed only North's. */

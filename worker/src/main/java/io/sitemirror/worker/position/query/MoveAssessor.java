@@ -101,7 +101,6 @@ final class MoveAssessor {
      * far. By accepting {@code OUTPUT_STRANDED}, it also declines to wait for output that can still arrive.
      */
     FailoverReport.Group assessMove(Set<State> acceptedStates) {
-        boolean withoutPosition = !hasPositions() || local.getWithoutPosition();
         if (!sites.isReachable(sites.target)
                 || local.getFailed()
                 || others.stream().anyMatch(GroupSummary::getFailed)) {
@@ -115,13 +114,12 @@ final class MoveAssessor {
         } else {
             addFinding(listActiveSites(others), Cause.ACTIVE_AT_SOURCE);
             addFinding(countPositions(TranslationState.REJECTED) > 0, Cause.REJECTED);
-            addFinding(
-                    local.getUnseededTopicsList(),
+            addFinding(needsSeeds() ? local.getUnseededTopicsList() : List.of(),
                     changes.contains(Change.SEEDED) ? Cause.TOPIC_WITHOUT_OFFSET : Cause.SEEDS_DUE);
-            if (withoutPosition && remotes.stream().allMatch(GroupSummary::getWithoutPosition)) {
+            if (hasNoPositionAnywhere()) {
                 addFinding(true, Cause.NEVER_COMMITTED);
             } else {
-                addFinding(withoutPosition, Cause.OFFSETS_REMOVED);
+                addFinding(hasNoPosition(), Cause.OFFSETS_REMOVED);
                 assessTransfer();
                 assessSkips();
                 addFinding(
@@ -176,8 +174,9 @@ final class MoveAssessor {
         return local.getDeletedAtLastSite();
     }
 
+    /** A group that is known to be new or deleted starts by its reset policy. */
     boolean needsSeeds() {
-        return local.getUnseededTopicsCount() > 0;
+        return local.getUnseededTopicsCount() > 0 && !(hasNoPositionAnywhere() && sites.listUnreachableSources().isEmpty());
     }
 
     /** Adds what is still on its way to the target, and what a dark origin can no longer send. */
@@ -354,8 +353,12 @@ final class MoveAssessor {
                 || copies.isEndPending(copies.listUnfinishedTopics());
     }
 
-    private boolean hasPositions() {
-        return countAllPositions() > 0;
+    private boolean hasNoPosition() {
+        return countAllPositions() == 0 || local.getWithoutPosition();
+    }
+
+    private boolean hasNoPositionAnywhere() {
+        return hasNoPosition() && remotes.stream().allMatch(GroupSummary::getWithoutPosition);
     }
 
     /** Of the positions in deleted topics, only those at the end of a remaining copy count. */
