@@ -224,8 +224,9 @@ final class PositionsServer implements Requests.Handler {
     }
 
     private List<GroupSummary.Position> listPositions(String group) {
-        return describeGroup(site, PositionsRequest.newBuilder().setGroup(group).build()).getGroupsList().stream()
-                .flatMap(summary -> summary.getPositionsList().stream())
+        return mirror.getRunningShards().stream()
+                .filter(shard -> shard.engine.getGroupNames().contains(group))
+                .flatMap(shard -> shard.engine.listOffsetsInCopies(group).stream())
                 .toList();
     }
 

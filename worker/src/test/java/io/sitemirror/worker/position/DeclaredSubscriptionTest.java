@@ -93,9 +93,11 @@ class DeclaredSubscriptionTest extends CommitScenario {
 
     @Test
     void startGateLeavesADeletedGroupToItsResetPolicy() throws Exception {
-        new GroupCommandClient(new SimulatedCommands(mesh, report -> {}).createClient(east), Duration.ofSeconds(30)).deleteGroup(GROUP);
+        new GroupCommandClient(new SimulatedCommands(mesh, report -> {}).createClient(east), Duration.ofSeconds(30))
+                .deleteGroup(GROUP);
 
-        assertThat(checkGate(GROUP, "orders").listReadinessFailures(Set.of(State.NO_POSITION))).isEmpty();
+        assertThat(checkGate(GROUP, "orders").listReadinessFailures(Set.of(State.NO_POSITION)))
+                .isEmpty();
         assertPositions(-1, -1, -1);
     }
 

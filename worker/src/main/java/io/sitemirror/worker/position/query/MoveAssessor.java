@@ -114,7 +114,8 @@ final class MoveAssessor {
         } else {
             addFinding(listActiveSites(others), Cause.ACTIVE_AT_SOURCE);
             addFinding(countPositions(TranslationState.REJECTED) > 0, Cause.REJECTED);
-            addFinding(needsSeeds() ? local.getUnseededTopicsList() : List.of(),
+            addFinding(
+                    needsSeeds() ? local.getUnseededTopicsList() : List.of(),
                     changes.contains(Change.SEEDED) ? Cause.TOPIC_WITHOUT_OFFSET : Cause.SEEDS_DUE);
             if (hasNoPositionAnywhere()) {
                 addFinding(true, Cause.NEVER_COMMITTED);
@@ -176,7 +177,8 @@ final class MoveAssessor {
 
     /** A group that is known to be new or deleted starts by its reset policy. */
     boolean needsSeeds() {
-        return local.getUnseededTopicsCount() > 0 && !(hasNoPositionAnywhere() && sites.listUnreachableSources().isEmpty());
+        return local.getUnseededTopicsCount() > 0
+                && !(hasNoPositionAnywhere() && sites.listUnreachableSources().isEmpty());
     }
 
     /** Adds what is still on its way to the target, and what a dark origin can no longer send. */

@@ -153,8 +153,9 @@ record GroupQueries(GroupTable table, PositionSummary summary, PartitionView vie
     private boolean hasRunInCopy(TrackedGroup group, String origin) {
         String prefix = OriginPartition.getRemoteTopicName(origin, "");
         Set<String> memberTopics = group.readLocalFacts().memberTopics;
-        return group.readPositions().stream()
+        return group.listTracked().stream()
                 .filter(position -> position.partition.topic().startsWith(prefix))
+                .map(TrackedPosition::readPosition)
                 .filter(position -> group.isIncluded() || !position.checkpoints.isEmpty())
                 .anyMatch(position -> memberTopics.contains(position.partition.topic())
                         || position.hasOwnCommit()

@@ -28,6 +28,7 @@ import io.sitemirror.worker.proto.CheckpointGeneration;
 import io.sitemirror.worker.proto.GatewayAnswer;
 import io.sitemirror.worker.proto.GroupCommand;
 import io.sitemirror.worker.proto.GroupStartQuery;
+import io.sitemirror.worker.proto.GroupSummary;
 import io.sitemirror.worker.proto.PositionsRequest;
 import io.sitemirror.worker.proto.PositionsResponse;
 import io.sitemirror.worker.proto.ReplicatedGroup;
@@ -416,6 +417,19 @@ public final class ShardEngine implements ShardReader.Target, StoredState, Excha
                 .filter(query.selector())
                 .forEach(group -> commands.moveGroup(group, /* resolvesConflicts= */ true));
         new GroupQueries(table, summary, view, context).describeGroups(query, response);
+    }
+
+    /** Returns the partition and committed offset of each position of {@code group} in a copy. */
+    public List<GroupSummary.Position> listOffsetsInCopies(String group) {
+        return Stream.ofNullable(table.groups.get(group))
+                .flatMap(tracked -> tracked.listTracked().stream())
+                .filter(position -> !getScope().isOrigin(position.partition))
+                .map(position -> GroupSummary.Position.newBuilder()
+                        .setTopic(position.partition.topic())
+                        .setPartition(position.partition.partition())
+                        .setCommittedOffset(position.getCommittedOffset())
+                        .build())
+                .toList();
     }
 
     /** Adds the groups for which a refilled copy must wait, and the shard unless it lacks one of {@code copies}. */
