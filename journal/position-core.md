@@ -1,7 +1,6 @@
 # The decision core of positions as one state machine
 
-**Status.** `position.core` is complete enough to run the scenario tests and the position simulation through `position.shell`
-(`-Dsimulation.engine=machine`). Users cannot reach it. [The steps to the switch](#steps-to-the-switch) are at the end.
+Workers run `position.core` through `position.shell`. [What remains](#what-remains) is at the end.
 
 ## Problem
 
@@ -28,6 +27,8 @@ The core has no clock and no I/O. Times and lookup results arrive in events, and
 | `Lineage` | A set of start IDs, a vector of rewinds, and the generation of the last `delete-group`. A move changes none. |
 | `Checkpoint.merge` | Union, without each checkpoint that a later one of the same site includes. Import, relay and return are this one operation. |
 | `Version.revision` | Orders one site's checkpoints of one lineage if the offset does not: a new gap, a recreated topic, changed metadata |
+| `Version.deletion` | Marks a commit that was deleted at its site. It raises no offset. |
+| `Version.overrideBase` | The rewinds of the offset that an override continued. A replay cannot derive an override, so a site that gets one back continues it if its offset has those rewinds. |
 | `Selection` | Drops superseded lineages. Disjoint starts or a declaration make a conflict. |
 | `CheckpointSelector` | The furthest of each lineage, then the lowest, compared as local offsets |
 | `GroupFacts` | Topics, patterns, traits, last activity, deletions and their acknowledgements. Every site merges and exports them. |
@@ -53,22 +54,46 @@ site, topic discovery (315 s), offset retention, checkpoint retention (7 days) a
 ### Deletion
 
 A tombstone is an expiry if the offset, or the group's emptiness, is as old as the brokers' retention. It is part of a topic's deletion
-if the topic ID has changed. Otherwise it is a deletion, and counts if the group has used the offset at that site. No site then restores
-or refreshes the group's offsets until a commit or `failover --to` acknowledges the deletion. The next commit at a site rewinds the
-partitions that were removed there. `delete-group` raises the generation, which discards every checkpoint, also those of unreachable sites.
+if the topic ID has changed. Otherwise it is a deletion, and counts if the site has ever committed the position or had members on it.
+
+1. No site restores or refreshes the group's offsets until a commit or `failover --to` acknowledges the deletion.
+2. The site's checkpoints are marked as deleted. Their rewinds still apply, but they raise no offset. A site that has their translation keeps it for now.
+3. The site that acknowledges adopts the offsets that it has. Every site then falls back to the furthest checkpoint that is not deleted, or to the log start.
+4. The next commit at the deleting site rewinds the partitions that were removed there.
+
+`delete-group` raises the generation, which discards every checkpoint, also those of unreachable sites.
+
+| Option for a deleted commit | Result |
+|---|---|
+| It stays an ordinary checkpoint | A trial run at a cut-off site moved a stopped group from 200 to 900 |
+| It counts only if no other exists | A cleanup at a former site would bring back an older checkpoint, and so lose a rewind. Not built. |
+| Every site that has its translation adopts it | A third site would pass the trial's progress on to a cut-off one. Not built. |
+| It raises nothing, and lowers only after the acknowledgement | Chosen. It costs repeats if a group is cleaned up at its former site before that site's last commit has reached the new one. |
 
 ### What the core omits, and the cost
 
-The tests name each omission with a constant of `LegacyBehavior.Deletion`.
-
 | Omitted | Cost |
 |---|---|
-| The last active site, clock differences, final deletions | A stopped group that is cleaned up at a former site has no position there until a commit or a move. Other sites follow a deletion only at the restart. The commits of a deleted trial run still count, so a trial needs `rehearse`. |
+| The last active site, clock differences, final deletions | A stopped group that is cleaned up at a former site has no position there until a commit or a move. Other sites follow a deletion only at the restart. |
 | Guessing a lost lineage | After a loss of stored state, repeats back to the last rewind, until a running group overrides it after `groups.max-overlap` |
 | Translating a rewind while the store is stalled | A rewind waits for the state partition's failover, and can exceed P5's 10 s |
 | Conflicts from second starts and disregarded translations; inferred commit intervals | Independent short jobs with one group ID need `groups.exclude`. A slow `assign()` consumer needs a longer activity timeout. |
-| Seeds as checkpoints | None known. `GroupFacts.inferredTopics` carries what only one site can know. |
+| Seeds as checkpoints | A commit inherited no former topic from a seed, until `GapFinder` derived that from the history IDs |
 | An owner that follows other sites outside a conflict | A failback to the owner needs `failover --to` |
+
+### Positions without a history ID
+
+Workers of 023d4171 send none. A new worker also converts a commit without one if the ID of its leader epoch is late, which is usual
+in the seconds after an origin's restart.
+
+| Case | Rule |
+|---|---|
+| The ID arrives later | The checkpoint gets it, with a new revision |
+| An origin regains its own checkpoint | It raises nothing |
+| An origin knows that it has lost a history with that leader epoch | The position is the point of divergence |
+| An origin's chain and the position's have different roots, as after a restore of a partition that was empty in the backup | The position is the log start. Deleting `__sitemirror.histories` has the same effect on idle groups. |
+| A copy's offset is a translation inside a lost tail | It returns to the point of divergence, or to the group's own last commit there |
+| A commit's last position in a former topic, which is a gap and has no ID | It counts only up to the point at which the entries of its leader epoch part |
 
 ## Wrong guesses, and what replaced them
 
@@ -83,8 +108,44 @@ The tests name each omission with a constant of `LegacyBehavior.Deletion`.
 | A commit without a known offset is a start | Compaction of an unstored first translation caused 3 false conflicts in 600 seeds | It is a rewind that is related to every start |
 | A returned checkpoint is exported again with the offset's lineage | That lineage had a concurrent rewind, and froze all sites | Only the two checkpoints' lineages are joined |
 | A restored origin's lower commit replaces its returned checkpoint | The copies no longer knew that the lost tail had been read, and stayed before it | The further checkpoint stays unless the history differs |
+| The first four commits without a leader epoch are resets in every group | Each would wait for the store at every site, in a mass start | An advance becomes a reset when another site shows that the group has epochs or members |
+| Convert every origin commit again after an election | With one replica, a commit in a tail that was lost a second later passed the replacement | Only after a provably clean election |
+| Outdated facts are returned to their sender | Flows filter the topics, so two sites' facts can differ for good and would be exchanged without end | Only a missing deletion or acknowledgement is sent again |
+| A deletion counts only if it removes the site's own commit | A further commit of a cut-off site had replaced it, and the reset was lost | It counts if the site has a checkpoint |
+| A lost tail's gap tells how far the group has read | A restore reuses its coordinates, so the same gap marked the replacement as read | `GapFinder.leaveLostTail` drops such gaps |
 
 ## Measurements
+
+### Simulations
+
+`PositionSimulation` compares record indexes, which needs equal logs at all sites. `HistorySimulation` therefore has the episodes after which
+they differ: a recreated topic, a lost tail, a restored site, a deleted group, and a raised start. It checks every translation, and every
+successful `failover`, against the set of processed records. Its first 300 seeds had 10 with a skip.
+
+```
+java -cp TEST_CLASSPATH [-Dsimulation.episodeCount=N] [-Dsimulation.electionPolicy=SINGLE_REPLICA] \
+    io.sitemirror.worker.position.PositionSimulationTest FIRST_SEED COUNT [history]
+```
+
+The results of the last search follow with its commit.
+
+`DeletionSimulationTest` passed 9,998 of 10,000 seeds. Seeds 8447 and 8745 restart in a cut, which is a reported conflict, and then delete
+the group at one participant. The other participant's commits remain.
+
+### Size
+
+The package has about 6,400 lines, of which about 1,600 are the rows, the fast path, seeds, commands and pipelines. The target of 3,000 is
+missed, and the fixes of this page added 350 lines. Disabling 17 rules at once failed 24 scenario tests. No scenario test failed for these,
+so they are the candidates for a removal, each after a seed search of its own:
+
+- the overlap timer on `UNEXPLAINED_REWIND`, and the commit that follows that flag;
+- the equal progress in `ImportRules.regainCheckpoint`;
+- `followsOwner`, `joinRelatedLineages`, and `translatable` in `TranslationRules.discardLog`.
+
+The attribution of failed tests to rules is by their names. The larger saving is in gaps: with a history ID on each gap, `GapFinder`,
+`ConvertedCommit` and `GapSearch` would need no rule on leader epochs.
+
+### Speed
 
 20,000 groups of 10 partitions on one thread, without I/O, on shared cores, in single runs. The times only show the order of magnitude.
 Heap is the core's own, including the group's share; the shell adds its objects. "Sites" counts the checkpoints per position.
@@ -100,45 +161,27 @@ Heap is the core's own, including the group's share; the shell adds its objects.
 - Replacing streams in `Selection` and `Position`, and returning unchanged facts, lowered the events' allocation from 15-30 KB. They
   still cost more than the 2.7 KB of 023d4171, so the fast path must stay the usual case. It omits positions with gaps, a stale
   epoch or an overlap, and those at an owner.
-- The package has about 5,950 lines, of which 4,350 are code. The estimate was 3,000, without the rows, the fast path and the verdict.
 
-**`PositionSimulation`, seeds 0 to 2,999: 13 fail on this core, and 5 on the old one.** None violates `NO_SKIP` or `NO_SKIP_AT_LATEST`.
-The core is therefore not yet "no worse than today". The seeds depend on the rest of the worker, and shift with its changes.
+## What remains
 
-| Seeds | Violation | Cause |
+| Case | Class | Why it is open |
 |---|---|---|
-| 519, 2513 | Repeats, and `failover` exits with 0 | The state lost an override, whose returned checkpoint then superseded the running group. Inferred from the episodes. |
-| 1281 | A lost rewind, and `failover` exits with 0 | A forward reset 5.7 s after the only commit of an `assign()` group, which had no leader epoch, counts as an advance. The old core passes this seed; why is not known. |
-| 1121 | A rewind arrives 0.5 s after P5's limit | A broker with the state partition failed, and then a worker |
-| 348, 1637, 2284 | `STATE_ISOLATION` | Probably the wait for the store; not traced |
-| 2669 | Repeats | The translator converts every commit of a client with a stale leader epoch to an inexact offset 0 |
-| 1881, 2182, 2806 | Repeats, or a reported age that is too low | Not traced |
-| 928, 2638 | `failover` exits with 1 | Not traced |
+| With one replica, a tail is lost between two samples, and a consumer commits in it | Skip | See the first proof |
+| A member joins before an expired offset is restored, and starts at `latest` | Skip | See the second proof |
+| A topic is deleted, and an unread rewind in it is compacted | Lost rewind | The only safe reaction rewinds every group of the topic to its start. A compaction lag prevents it. |
+| Kafka's tools delete a group at a site where it has never run | Lost reset | Counting it would let a cleanup of empty groups remove the offsets of a standby site. `delete-group` exists. |
+| A checkpoint without an ID reaches a restored origin that does not know the lost history | Skip, until the copy finds the divergence | Refusing all such checkpoints would stop the positions during a rolling upgrade |
+| A first translation into a copy that is being recreated | Past the log end for 0.7 s | `TxnOffsetCommit` names the topic ID only with transaction protocol 2 |
+| 16 recreations; reused coordinates with a deletion; a rewind into a compaction gap; late or first `assign()` commits; two first starts | Repeats | Not attempted |
+| A site without any stored state withholds its exports until its first import | The age is too low for those seconds | Holding the age back would make new sites wait for each other |
 
-**At 2db4d544, 54 of 874 position tests fail with this core**, against 188 of 811 in its first run. The 874 include the core's unit tests.
-35 expect the old rules for deletion and expiry, 7 use a restored origin without history IDs, and 5 expect a bug that no longer shows.
-The others include `InexactRunTest` (a commit beyond the log end stays), `RaisedStartTest` (one more repeated record), `SlowImportTest`
-(9.8 s instead of 9), `StalledCopyAgeTest` and `AmbiguousRewindTest` (a missing report).
+**One replica.** Take a log whose epoch 0 ends at 100 and that has 200 records, and a commit of offset 150 with epoch 0. In one history the broker
+restarted cleanly, and a client that keeps its first epoch read up to 150. In the other, 50 records were written after the last sample, read, and lost
+in a crash; the replacement's timestamps precede the commit. Logs, epochs, history IDs, samples and commits are equal, because no worker saw the lost
+records. No rule is exact in the first and safe in the second. This does not prove that the skip is unavoidable: taking every such commit for a lost
+tail closes it, and makes such clients repeat up to 5 minutes after every restart of a single broker. The exact result was kept, because a partition
+with one replica loses saved records in that crash anyway. The 5-minute rule has the same remainder for a longer `max.poll.interval.ms`.
 
-`CoreSimulationTest` runs moves, rewinds and deletions under takeovers, cuts, stalled stores and outdated messages, with and without the fast
-path, and compares the states. `ProgressTest` compares the gap rules with every set of six records.
-
-## Steps to the switch
-
-1. **Close the false success after a lost override.** Mark an override in `Version`, and let a site whose own commit has passed a returned
-   override continue it. Without the mark, it equals a rewind that a restore has lost.
-2. **Trace the remaining seeds** above. Add episodes for a recreated topic, a lost tail, a restored site and a deleted group, and run 100,000 seeds.
-3. **Convert an origin's commit again when its partition is invalidated**, in `ConversionPlanner.findCorrection`. A client that keeps its first
-   leader epoch can otherwise leave the other sites at that epoch's end.
-4. **Make the remaining scenario tests pass**, and have someone who did not write the core check each `LegacyBehavior` and
-   `EngineChoice.select` against the table above. `DeletionSimulationTest` needs an oracle for local deletions.
-5. **Connect the commands.** `MoveAssessor`, `Verdict`, `PipelineHistory` and `planRehearsal` have unit tests, but no caller.
-   - The shell must store `PipelineHistory`, sample it on a timer, and give a transactional commit the time of its marker.
-   - `delete-group`, `reset-offsets`, `failover --to` and `--consistent` apply `DeleteCommand`, `ResetCommand`, `MoveCommand` and `RewindCommand`.
-   - `MoveAssessor` does not yet compare the ends of deleted topics' copies between sites, or a Streams topology, as `FailoverAssessment` does.
-6. **Add the settings** behind `GroupSettings` and the views: the activity timeout and metadata by pattern, `groups.subscriptions`, and
-   one-way flows (`TopicView.acceptsPositions`). The changelog must name the new defaults for metadata and owners.
-7. **Bound the state of short-lived groups.** Each is smaller now, but stays for the offset retention plus 7 days, and a living group keeps
-   its positions in deleted topics.
-8. Run `upgrade-test` and the benchmarks, make the shell the default, and delete the old core. Move `VersionVector` and
-   `TranslationState` into this package, and rewrite `docs/positions.md` from this page.
+**A join before the restoration.** A member that fetched the restored offset 200 and read up to 900 writes the same records as one that found no offset
+and started at the log end, 890. Declaring a conflict would keep the other sites at 200 in both, at the price of a false conflict for every move
+in that window. The skip at the member's own site remains in either case, because brokers record no `OffsetFetch`. The start gate and the gateway prevent it.

@@ -72,16 +72,17 @@ class CatalogPublicationTest {
     }
 
     /** The partition is added after the group has stopped, so the group has only a seed in it. */
-    @Test
-    void olderGroupWithoutACommitStaysBeforeTheFormerTopic() {
+    @ParameterizedTest
+    @ValueSource(ints = {2, 10})
+    void olderGroupWithoutACommitStaysBeforeTheFormerTopic(int intervalSeconds) {
         OriginPartition added = new OriginPartition("north", "orders", 1);
         north.addPartition(PARTITION.topic());
         mesh.advanceSeconds(10);
         north.coordinator.commitOffset(
                 GROUP, north.findLog(PARTITION).partition, new OffsetAndMetadata(3, Optional.of(0), ""));
-        mesh.advanceSeconds(10);
+        mesh.advanceSeconds(intervalSeconds);
         north.addPartition(PARTITION.topic());
-        mesh.advanceSeconds(15);
+        mesh.advanceSeconds(intervalSeconds + 1);
         north.recreateTopic(PARTITION.topic());
         north.addPartition(PARTITION.topic());
         mesh.advanceSeconds(15);

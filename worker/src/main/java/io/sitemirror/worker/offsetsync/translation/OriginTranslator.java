@@ -78,6 +78,21 @@ final class OriginTranslator extends PartitionTranslator {
                 : OriginPosition.UNKNOWN_EPOCH;
     }
 
+    /** A position in a leader epoch that a restore has reused can be in the lost history. */
+    @Override
+    OriginPosition findProvenEnd(OriginPosition position) {
+        OriginHistory history = Objects.requireNonNullElse(getLoadedHistory(), OriginHistory.EMPTY);
+        OriginPosition end = position;
+        for (HistoryEntry lost : history.lostEntries()) {
+            OriginPosition retainedEnd = lost.leaderEpoch() == position.leaderEpoch()
+                            && lost.topicId().equals(position.topicId())
+                    ? history.findRetainedEnd(HistoryPosition.of(position, lost.id()))
+                    : null;
+            end = retainedEnd != null && retainedEnd.offset() < end.offset() ? retainedEnd : end;
+        }
+        return end;
+    }
+
     @Override
     boolean mayHaveTopic(Uuid topicId) {
         return topicId.equals(getPartition().topicId());

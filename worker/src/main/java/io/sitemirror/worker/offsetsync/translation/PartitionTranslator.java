@@ -80,6 +80,10 @@ abstract sealed class PartitionTranslator implements LocalLog.Listener permits O
         return OriginPosition.UNKNOWN_EPOCH;
     }
 
+    /** Returns the position up to which {@code position}, which has no history ID, is known to follow this log's records. */
+    OriginPosition findProvenEnd(OriginPosition position) {
+        return position;
+    }
     /** Discards all that was derived from the log in an earlier leader epoch. */
     void discardDerivedState() {}
 
@@ -203,7 +207,11 @@ abstract sealed class PartitionTranslator implements LocalLog.Listener permits O
             HistoryPosition position, @Nullable List<OriginGap> gaps, long groupOffset, long readEndOffset) {
         prepareQuery();
         if (position.historyId() == HistoryEntry.NO_ID || !mayHaveTopic(position.topicId())) {
-            return toLocal(position.toOriginPosition(), gaps, groupOffset, readEndOffset);
+            OriginPosition provenEnd = findProvenEnd(position.toOriginPosition());
+            LocalPosition result = toLocal(provenEnd, gaps, groupOffset, readEndOffset);
+            return result != null && provenEnd.offset() < position.offset()
+                    ? new LocalPosition(result.offset(), LocalPosition.Kind.DIVERGED)
+                    : result;
         }
         OriginHistory history = findHistory();
         LocalPosition result = null;

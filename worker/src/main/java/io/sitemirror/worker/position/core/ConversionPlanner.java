@@ -100,7 +100,7 @@ public final class ConversionPlanner {
             results = formerId.equals(Uuid.ZERO_UUID)
                     ? List.of()
                     : List.of(
-                            new Progress(origin, Progress.UNKNOWN_HISTORY, false, gaps, OriginPosition.UNKNOWN_EPOCH));
+                            new Progress(origin, log.findHistoryId(origin), false, gaps, OriginPosition.UNKNOWN_EPOCH));
         }
         Progress progress = results.isEmpty() || commit.offset() == PendingCommit.LOG_END ? null : results.get(0);
         if (progress == null && (position.checkpoints.isEmpty() || position.hasUnknownRewind())) {

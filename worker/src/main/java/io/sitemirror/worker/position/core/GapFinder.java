@@ -92,21 +92,28 @@ final class GapFinder {
                 : checkpoint.withProgress(progress.withGaps(progress.listGaps()).markLostTail(List.of(tail)));
     }
     /**
-     * Moves a checkpoint in a lost tail to the point of divergence, unless the leader epochs and gaps of {@code converted} tell
-     * that tail from its replacement.
+     * Moves a checkpoint in a lost tail to the point of divergence, and forgets what it has read of such a tail, unless the
+     * leader epochs and gaps of {@code converted} tell the tail from its replacement.
      */
     private Checkpoint leaveLostTail(Checkpoint checkpoint, Progress converted) {
         Progress progress = checkpoint.progress();
-        OriginPosition retainedEnd = log.findRetainedEnd(progress);
-        boolean distinguished =
-                converted.position().leaderEpoch() > progress.position().leaderEpoch() && converted.followsLostTail();
-        if (retainedEnd.offset() >= progress.position().offset()
-                || distinguished
-                || !log.findRetainedEnd(converted).equals(converted.position())) {
+        if (!log.findRetainedEnd(converted).equals(converted.position())) {
             return checkpoint;
         }
-        return checkpoint.withProgress(progress.withPosition(retainedEnd)
-                .withGaps(Selection.filter(progress.listGaps(), gap -> !gap.isLostTail())));
+        int leaderEpoch = converted.position().leaderEpoch();
+        OriginPosition retainedEnd = log.findRetainedEnd(progress);
+        boolean leaves = retainedEnd.offset() < progress.position().offset()
+                && (leaderEpoch <= progress.position().leaderEpoch() || !converted.followsLostTail());
+        List<OriginGap> gaps = Selection.filter(
+                progress.listGaps(),
+                gap -> !gap.isLostTail()
+                        || !(leaves
+                                || (leaderEpoch <= gap.start().leaderEpoch()
+                                        && gap.start()
+                                                .topicId()
+                                                .equals(converted.position().topicId()))));
+        return checkpoint.withProgress((leaves ? progress.withPosition(retainedEnd) : progress)
+                .withGaps(progress.gaps() == null ? null : gaps));
     }
     /** A group without a commit has not read the former incarnations of an origin topic that is younger than the group. */
     private List<Progress> listFormerTopicStarts() {
@@ -243,6 +250,12 @@ final class GapFinder {
                             .anyMatch(start -> start.topicId().equals(formerId) && start.leaderEpoch() <= tailEpoch)) {
                 // The later epoch tells the start of the replacement from that of the tail.
                 starts.add(new OriginPosition(formerId, tailEpoch + 1, gap.end().offset()));
+            }
+        }
+        for (OriginGap gap : starts.isEmpty() ? List.<OriginGap>of() : converted.listGaps()) {
+            // A commit at the origin can follow a tail of which it has no gap.
+            if (gap.isLostTail() && own == null) {
+                starts.add(gap.end());
             }
         }
         ConvertedCommit reached = converted.toCommit();

@@ -79,6 +79,10 @@ public interface LogView {
     default Progress identifyProgress(long offset, Progress progress) {
         return progress;
     }
+    /** Returns the ID of the only known history that has the topic and leader epoch of {@code position}, or 0. */
+    default long findHistoryId(OriginPosition position) {
+        return Progress.UNKNOWN_HISTORY;
+    }
     /** Converts an offset of the deleted copy {@code topicId}. The result is empty if that is impossible. */
     @Nullable
     List<Progress> convertDeletedOffset(Uuid topicId, long offset);

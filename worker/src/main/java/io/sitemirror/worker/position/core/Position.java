@@ -52,7 +52,7 @@ public final class Position {
         REMOVAL_UNCHECKED,
         /** The group has committed since that removal, which is therefore a rewind unless the topic was deleted. */
         RESET_DUE,
-        /** The offset was removed with its topic, and the position has had none since. */
+        /** The offset was removed with its topic, and the position has had none but a seed since. */
         TOPIC_REPLACED,
         /** The log is being read again, and has not shown the offset yet. */
         UNVERIFIED,

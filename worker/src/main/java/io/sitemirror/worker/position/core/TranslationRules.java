@@ -34,9 +34,10 @@ final class TranslationRules {
                 Flag.REFRESH_DUE,
                 Flag.REMOVAL_UNCHECKED,
                 Flag.RESET_DUE,
-                Flag.TOPIC_REPLACED,
                 Flag.UNVERIFIED,
                 Flag.DELETED_ELSEWHERE);
+        // After a seed, the first commit must still show that the group has not read the former topic.
+        position.setFlag(Flag.TOPIC_REPLACED, position.hasFlag(Flag.TOPIC_REPLACED) && position.checkpoints.isEmpty());
         position.state = State.TRANSLATED;
         position.offset = translated.offset();
         position.metadataHash = translated.metadata().hashCode();

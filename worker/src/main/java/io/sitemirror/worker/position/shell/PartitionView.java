@@ -216,6 +216,18 @@ final class PartitionView implements LogView {
     }
 
     @Override
+    public long findHistoryId(OriginPosition origin) {
+        List<HistoryEntry> entries =
+                Objects.requireNonNullElse(offsets.findHistory(getPartition()), OriginHistory.EMPTY)
+                        .listEntries()
+                        .stream()
+                        .filter(entry ->
+                                entry.topicId().equals(origin.topicId()) && entry.leaderEpoch() == origin.leaderEpoch())
+                        .toList();
+        return entries.size() == 1 ? entries.get(0).id() : Progress.UNKNOWN_HISTORY;
+    }
+
+    @Override
     public @Nullable List<Progress> convertDeletedOffset(Uuid topicId, long offset) {
         List<ConvertedCommit> commits = notePending(offsets.convertDeletedOffset(getPartition(), topicId, offset));
         return commits == null
