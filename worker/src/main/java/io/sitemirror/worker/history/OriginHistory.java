@@ -220,6 +220,12 @@ public record OriginHistory(List<HistoryEntry> chain, List<HistoryEntry> lostEnt
             return 0;
         }
         List<HistoryEntry> lostChain = listChain(lost.id());
+        // A partition that was empty or absent in a backup starts again without a predecessor.
+        if (chain.get(0).predecessorId() == NO_ID
+                && lostChain.get(0).predecessorId() == NO_ID
+                && lostChain.get(0).id() != chain.get(0).id()) {
+            return 0;
+        }
         int index = chain.size() - 1;
         while (index >= 0 && findChildIndex(lostChain, chain.get(index).predecessorId()) < 0) {
             index--;

@@ -102,6 +102,15 @@ class OriginHistoryTest {
     }
 
     @Test
+    void partitionThatWasEmptyInABackupRaisesItsIncarnation() {
+        OriginHistory restored = OriginHistory.EMPTY.startEpoch(21, TOPIC_ID, 0, 0, HistoryEntry.NO_ID);
+
+        assertThat(restored.addEntriesAtOrigin(FIRST_EPOCH.chain()).chain())
+                .extracting(HistoryEntry::incarnation)
+                .containsExactly(1);
+    }
+
+    @Test
     void positionOlderThanTheRetainedEntriesPrecedesTheHead() {
         OriginHistory history = FIRST_EPOCH;
         for (int epoch = 1; epoch <= 40; epoch++) {
