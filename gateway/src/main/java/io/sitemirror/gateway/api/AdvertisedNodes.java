@@ -34,7 +34,7 @@ public final class AdvertisedNodes {
     List<MetadataResponseBroker> listNodes() {
         return nodeIds.stream()
                 .map(nodeId -> new MetadataResponseBroker()
-                        .setNodeId(nodeId)
+                        .setNodeId(numbering.getAdvertisedId(nodeId))
                         .setHost(numbering.advertisedAddress().host())
                         .setPort(numbering.getAdvertisedPort(nodeId)))
                 .toList();

@@ -59,7 +59,7 @@ public final class ClientSession implements RequestHandler {
         commits = new OffsetCommitHandler(context, metadata, access, positions, handover);
         offsetFetches = new OffsetFetchHandler(context, access, positions, handover);
         classicGroups = new ClassicGroupHandler(context, handover);
-        consumerGroups = new ConsumerGroupHandler(context, handover);
+        consumerGroups = new ConsumerGroupHandler(context, metadata, handover);
         produces = new ProduceHandler(context);
         sasl = new SaslRelay(context);
     }

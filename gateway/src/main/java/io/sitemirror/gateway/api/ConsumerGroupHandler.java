@@ -19,8 +19,10 @@ import org.apache.kafka.common.protocol.Errors;
 final class ConsumerGroupHandler {
     private final SessionContext context;
     private final Handover handover;
+    private final MemberSubscription subscription;
 
-    ConsumerGroupHandler(SessionContext context, Handover handover) {
+    ConsumerGroupHandler(SessionContext context, MetadataHandler metadata, Handover handover) {
+        subscription = new MemberSubscription(context, metadata);
         this.handover = handover;
         this.context = context;
     }
@@ -32,11 +34,6 @@ final class ConsumerGroupHandler {
 
     CompletableFuture<ConsumerGroupHeartbeatResponseData> sendHeartbeat(
             Request request, ConsumerGroupHeartbeatRequestData body) {
-        if (body.subscribedTopicNames() != null) {
-            body.setSubscribedTopicNames(body.subscribedTopicNames().stream()
-                    .flatMap(name -> context.getNamespace().listLocalTopics(name).stream())
-                    .toList());
-        }
         ConsumerGroupHeartbeatRequestData localRequest = body.duplicate();
         if (body.topicPartitions() != null) {
             localRequest.setTopicPartitions(toLocalPartitions(body.topicPartitions()));
@@ -44,9 +41,12 @@ final class ConsumerGroupHandler {
         return (body.memberEpoch() == 0
                         ? handover.awaitCommits(body.groupId(), Handover.CONSUMER_REBALANCE_AGE_MS)
                         : CompletableFuture.<Void>completedFuture(null))
-                .thenCompose(unused ->
-                        context.<ConsumerGroupHeartbeatResponseData>forwardMemberRequest(request, localRequest))
+                .thenCompose(unused -> subscription.selectLocalTopics(request, body))
+                .thenCompose(topics -> context.<ConsumerGroupHeartbeatResponseData>forwardMemberRequest(request, localRequest.setSubscribedTopicNames(topics)))
                 .thenCompose(local -> {
+                    if (local.errorCode() == Errors.NONE.code()) {
+                        subscription.markAccepted();
+                    }
                     if (body.memberEpoch() != 0) {
                         local.setErrorCode(replaceGroupNotFound(local.errorCode()));
                     }

@@ -73,7 +73,7 @@ final class MetadataHandler {
                     }
                     int nodeId = toNodeId(response.nodeId());
                     VirtualNodes numbering = context.nodes().getNumbering();
-                    return response.setNodeId(nodeId)
+                    return response.setNodeId(numbering.getAdvertisedId(nodeId))
                             .setHost(numbering.advertisedAddress().host())
                             .setPort(numbering.getAdvertisedPort(nodeId));
                 });
@@ -145,7 +145,7 @@ final class MetadataHandler {
         MetadataResponseData response = new MetadataResponseData()
                 .setThrottleTimeMs(local.throttleTimeMs())
                 .setClusterId(CLUSTER_ID)
-                .setControllerId(VirtualNodes.BOOTSTRAP_NODE_ID);
+                .setControllerId(getBootstrapId());
         local.brokers().forEach(broker -> toNodeId(broker.nodeId()));
         names.forEach(name -> response.topics().add(mergeTopics(name, localTopics)));
         context.nodes().listNodes().forEach(response.brokers()::add);
@@ -207,24 +207,32 @@ final class MetadataHandler {
                 index,
                 new MetadataResponsePartition()
                         .setErrorCode(partition.errorCode())
-                        .setLeaderId(toNodeId(partition.leaderId()))
+                        .setLeaderId(toAdvertisedId(partition.leaderId()))
                         .setReplicaNodes(partition.replicaNodes().stream()
-                                .map(this::toNodeId)
+                                .map(this::toAdvertisedId)
                                 .toList())
                         .setIsrNodes(partition.isrNodes().stream()
-                                .map(this::toNodeId)
+                                .map(this::toAdvertisedId)
                                 .toList()));
     }
 
-    private static MetadataResponsePartition createPlaceholder() {
-        List<Integer> replicas = List.of(VirtualNodes.BOOTSTRAP_NODE_ID);
+    private MetadataResponsePartition createPlaceholder() {
+        List<Integer> replicas = List.of(getBootstrapId());
         return new MetadataResponsePartition()
-                .setLeaderId(VirtualNodes.BOOTSTRAP_NODE_ID)
+                .setLeaderId(getBootstrapId())
                 .setReplicaNodes(replicas)
                 .setIsrNodes(replicas);
     }
 
     private int toNodeId(int brokerId) {
         return context.nodes().addBroker(context.getNamespace().getLocalSlot(), brokerId);
+    }
+
+    private int toAdvertisedId(int brokerId) {
+        return context.nodes().getNumbering().getAdvertisedId(toNodeId(brokerId));
+    }
+
+    private int getBootstrapId() {
+        return context.nodes().getNumbering().getAdvertisedId(VirtualNodes.BOOTSTRAP_NODE_ID);
     }
 }

@@ -12,6 +12,12 @@ import io.sitemirror.worker.config.HostPort;
 public record VirtualNodes(HostPort advertisedAddress, int nodesPerSite) {
     public static final int BOOTSTRAP_NODE_ID = 0;
 
+    /** Exceeds the number of ports. */
+    private static final int MAX_NODE_COUNT = 100_000;
+
+    /** Keeps the IDs below 2^30, because a Java client gives its coordinator the maximum minus the ID. */
+    private static final int ADDRESS_HASH_COUNT = 10_007;
+
     public VirtualNodes {
         if (nodesPerSite < 1) {
             throw new IllegalArgumentException("nodesPerSite must be positive, but is " + nodesPerSite);
@@ -43,5 +49,13 @@ public record VirtualNodes(HostPort advertisedAddress, int nodesPerSite) {
 
     public int getAdvertisedPort(int nodeId) {
         return advertisedAddress.port() + getPortIndex(nodeId);
+    }
+
+    /**
+     * Returns the ID that clients see, or -1 for no node. It differs between advertised addresses, because librdkafka 2.0
+     * keeps its coordinator's address until the ID changes, also after that gateway has ended.
+     */
+    public int getAdvertisedId(int nodeId) {
+        return nodeId < 0 ? -1 : Math.floorMod(advertisedAddress.toString().hashCode(), ADDRESS_HASH_COUNT) * MAX_NODE_COUNT + nodeId;
     }
 }

@@ -97,7 +97,7 @@ class ClientSessionTest {
                 .singleElement()
                 .satisfies(topic -> assertThat(topic.partitions())
                         .hasSize(2)
-                        .allMatch(partition -> partition.leaderId() == 16 && partition.leaderEpoch() == -1));
+                        .allMatch(partition -> partition.leaderId() % 100_000 == 16 && partition.leaderEpoch() == -1));
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.sitemirror.gateway.api;
 
+import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.buffer.ByteBuf;
@@ -115,10 +116,14 @@ final class SimulatedSite implements BrokerChannel, Workers, LogAccess {
     /** The error of each request that names a member. */
     Errors memberError = Errors.NONE;
 
+    /** Whether Harbor has {@code orders} too. */
+    boolean hasThirdOrigin;
+
     Uuid copyTopicId = new Uuid(5, 5);
     short maxCommitVersion = 10;
     long memberTimeNanos;
     long ageMs = 60_000;
+    Errors consumerGroupError = Errors.GROUP_ID_NOT_FOUND;
     Errors fetchError = Errors.NONE;
     boolean authenticated = true;
 
@@ -127,6 +132,10 @@ final class SimulatedSite implements BrokerChannel, Workers, LogAccess {
             namespace, (partition, leaderEpoch) -> getLog(partition.topic()), () -> completedFuture(null));
 
     SimulatedSite() {
+        refreshMetadata();
+    }
+
+    void refreshMetadata() {
         partitions.applyMetadata(describeTopics(new MetadataRequestData().setTopics(null)));
     }
 
@@ -242,7 +251,11 @@ final class SimulatedSite implements BrokerChannel, Workers, LogAccess {
     }
 
     private Map<String, Uuid> getTopicIds() {
-        return Map.of("orders", SimulatedLog.getTopicId(0), "north.orders", copyTopicId);
+        Map<String, Uuid> ids = new HashMap<>(Map.of("orders", SimulatedLog.getTopicId(0), "north.orders", copyTopicId));
+        if (hasThirdOrigin) {
+            ids.put("harbor.orders", new Uuid(7, 7));
+        }
+        return ids;
     }
 
     private SimulatedLog getLog(String topic) {
@@ -265,8 +278,12 @@ final class SimulatedSite implements BrokerChannel, Workers, LogAccess {
             case OFFSET_FETCH -> fetchOffsets((OffsetFetchRequestData) request);
             case FIND_COORDINATOR ->
                 new FindCoordinatorResponseData().setNodeId(BROKER_ID).setHost("broker");
-            case CONSUMER_GROUP_HEARTBEAT ->
-                new ConsumerGroupHeartbeatResponseData().setErrorCode(Errors.GROUP_ID_NOT_FOUND.code());
+            case CONSUMER_GROUP_HEARTBEAT -> new ConsumerGroupHeartbeatResponseData().setErrorCode(consumerGroupError.code());
+            case CONSUMER_GROUP_DESCRIBE -> new ConsumerGroupDescribeResponseData()
+                    .setGroups(List.of(new ConsumerGroupDescribeResponseData.DescribedGroup()
+                            .setMembers(List.of(new ConsumerGroupDescribeResponseData.Member()
+                                    .setMemberId("member")
+                                    .setSubscribedTopicNames(List.of("north.orders", "orders"))))));
             case INIT_PRODUCER_ID -> new InitProducerIdResponseData().setProducerId(9);
             case HEARTBEAT -> new HeartbeatResponseData().setErrorCode(memberError.code());
             case API_VERSIONS -> listVersions();

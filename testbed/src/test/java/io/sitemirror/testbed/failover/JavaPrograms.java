@@ -32,11 +32,11 @@ public final class JavaPrograms {
     }
 
     /** Runs a {@code sitemirror} command against {@code testbed}, asserts exit code 0 and returns its JSON report. */
-    public static JsonNode runCommand(Testbed testbed, String... arguments) throws Exception {
+    static JsonNode runCommand(Testbed testbed, String... arguments) throws Exception {
         return runCommand(testbed, 0, arguments);
     }
 
-    static JsonNode runCommand(Testbed testbed, int expectedExitCode, String... arguments) throws Exception {
+    public static JsonNode runCommand(Testbed testbed, int expectedExitCode, String... arguments) throws Exception {
         List<String> command = createCommand(Main.class.getName(), arguments);
         command.addAll(List.of("--json", "--config", testbed.getConfigFile().toString()));
         Process process = new ProcessBuilder(command).start();

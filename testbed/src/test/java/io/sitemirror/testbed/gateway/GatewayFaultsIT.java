@@ -149,7 +149,7 @@ class GatewayFaultsIT {
             // The groups have started at both sites. That conflict would refuse later planned switches.
             testbed.healSite(NORTH);
             JavaPrograms.runCommand(
-                    testbed, "failover", "--to", HARBOR, "--group", "unmirrored-.*", "--topics", "unmirrored");
+                    testbed, 1, "failover", "--to", HARBOR, "--group", "unmirrored-.*", "--topics", "unmirrored");
         }
     }
 
