@@ -2,7 +2,7 @@ package io.sitemirror.gateway.api;
 
 import io.sitemirror.gateway.monitoring.Monitor;
 import io.sitemirror.gateway.numbering.Namespace;
-import io.sitemirror.gateway.route.FormerMembers;
+import io.sitemirror.worker.route.FormerMembers;
 import io.sitemirror.gateway.site.Partitions;
 import io.sitemirror.gateway.site.SiteContext;
 import io.sitemirror.gateway.transport.BrokerChannel;

@@ -1,5 +1,6 @@
 package io.sitemirror.gateway.route;
 
+import io.sitemirror.worker.route.FormerMembers;
 import static java.util.Objects.requireNonNull;
 
 import io.sitemirror.gateway.site.Deployment;
@@ -105,10 +106,10 @@ public final class RouteSwitch {
     }
 
     private void storeAtSites(Route route, List<String> reachableSites) throws IOException, InterruptedException {
-        try {
-            FormerMembers.removeMembers(getClients(route.activeSite()), route);
+        try (Admin admin = getClients(route.activeSite()).createAdmin("switch")) {
+            FormerMembers.removeMembers(admin, route);
             storeRoute(route.activeSite(), route);
-        } catch (ExecutionException | KafkaException e) {
+        } catch (KafkaException e) {
             throw new IOException("Cannot switch route '" + route.name() + "' to " + route.activeSite() + ": " + e, e);
         }
         for (String site : reachableSites) {

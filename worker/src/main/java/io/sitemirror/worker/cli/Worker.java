@@ -1,5 +1,6 @@
 package io.sitemirror.worker.cli;
 
+import io.sitemirror.worker.route.AutomaticSwitch;
 import io.sitemirror.worker.budget.LinkBudgets;
 import io.sitemirror.worker.config.ConfigReloader;
 import io.sitemirror.worker.config.MirrorConfig;
@@ -264,8 +265,7 @@ final class Worker {
                 shared.internalTopics(),
                 status::collectSiteStatus,
                 problems)));
-        register(RouteService.start(
-                new RouteService.Context(
+        RouteService.Context routes = new RouteService.Context(
                         site,
                         config,
                         shared.clients(),
@@ -275,8 +275,9 @@ final class Worker {
                         shared.catalog(),
                         shared.topics(),
                         shared.internalTopics(),
-                        problems),
-                operations));
+                        problems);
+        register(RouteService.start(routes, operations));
+        register(AutomaticSwitch.start(routes, operations));
         register(new DigestService(
                         site,
                         config,

@@ -63,6 +63,10 @@ public record RouteConfig(
         }
     }
 
+    public boolean isAutomatic() {
+        return switchMode.equals("automatic");
+    }
+
     public boolean isProducerTopic(String topic) {
         return producerTopics.stream().anyMatch(pattern -> pattern.matches(topic));
     }

@@ -17,7 +17,8 @@ public enum Service {
     CHECKPOINTS_RELAY(13, Lane.CONTROL),
     COPIED_TOPICS(20, Lane.CONTROL),
     GATEWAY(30, Lane.CONTROL),
-    ROUTES(31, Lane.CONTROL);
+    ROUTES(31, Lane.CONTROL),
+    ROUTE_VOTES(32, Lane.CONTROL);
 
     private final int wireId;
     private final Lane lane;

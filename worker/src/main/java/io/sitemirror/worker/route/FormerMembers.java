@@ -1,7 +1,7 @@
-package io.sitemirror.gateway.route;
+package io.sitemirror.worker.route;
 
+import org.apache.kafka.common.errors.InterruptException;
 import io.sitemirror.worker.kafka.KafkaClients;
-import io.sitemirror.worker.route.Route;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -37,8 +37,8 @@ public final class FormerMembers {
      * Removes the members of each group at the route's new site that has only members of that route. A member that is
      * still running rejoins. A failure is logged, because it only delays the group.
      */
-    static void removeMembers(KafkaClients clients, Route route) throws ExecutionException, InterruptedException {
-        try (Admin admin = clients.createAdmin("switch")) {
+    public static void removeMembers(Admin admin, Route route) {
+        try {
             List<String> groupIds = admin.listGroups(ListGroupsOptions.forConsumerGroups()).valid().get().stream()
                     .filter(group -> group.groupState().orElse(GroupState.UNKNOWN) != GroupState.EMPTY)
                     .map(GroupListing::groupId)
@@ -69,6 +69,10 @@ public final class FormerMembers {
                     logFailure(removal.getKey(), route, e);
                 }
             }
+        } catch (ExecutionException e) {
+            throw new KafkaException("Cannot list the groups at " + route.activeSite(), e.getCause());
+        } catch (InterruptedException e) {
+            throw new InterruptException(e);
         }
     }
 
