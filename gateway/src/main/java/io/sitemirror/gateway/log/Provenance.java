@@ -15,10 +15,8 @@ public interface Provenance {
 
     /** Which knowledge a caller of {@link #refresh} needs. */
     enum Currency {
-        /** Enough to continue from a known position. */
-        CURSOR,
-        /** Enough to number records anywhere in the log. */
-        SEARCH,
+        /** The last answer, unless a result was unknown since. */
+        KNOWN,
         /** All that the workers know now. */
         LATEST
     }
@@ -38,9 +36,6 @@ public interface Provenance {
 
     /** Returns whether a result was unknown since the last refresh began. */
     boolean isOutdated();
-
-    /** Makes the next refresh ask the workers. */
-    void markOutdated();
 
     /** Returns the incarnation of the record at {@code localOffset}, or {@link #UNKNOWN_INCARNATION} for now. */
     int findIncarnation(long localOffset, Uuid originTopicId, int originEpoch, long originOffset);

@@ -25,7 +25,7 @@ public final class SearchingLookup implements OffsetLookup {
             LocalPosition result = new LocalPosition(
                     LocalPosition.Kind.WITHIN, position - known.getShift(), known.localEpoch(), position);
             // The records that were numbered earlier remain usable while no worker answers.
-            return log.getProvenance().refresh(Provenance.Currency.CURSOR).handle((unused, failure) -> result);
+            return log.getProvenance().refresh(Provenance.Currency.KNOWN).handle((unused, failure) -> result);
         }
         return runSearch(
                 log,
@@ -95,12 +95,12 @@ public final class SearchingLookup implements OffsetLookup {
                 .thenCompose(result -> result);
     }
 
-    /** The workers are asked last, so that their answer covers the records within the bounds. */
+    /** The workers are asked last, so that their answer has each of a copy's segments within the bounds. */
     private CompletableFuture<Bounds> prepareSearch(PartitionLog log) {
         return access.fetchStartOffset(log)
                 .thenCombine(access.fetchHighWatermark(log), Bounds::new)
                 .thenCompose(bounds ->
-                        log.getProvenance().refresh(Provenance.Currency.SEARCH).thenApply(unused -> bounds));
+                        log.getProvenance().refresh(log.isCopy() ? Provenance.Currency.LATEST : Provenance.Currency.KNOWN).thenApply(unused -> bounds));
     }
 
     /** The origin offsets between a position and a copy's first record can all be markers and aborted records. */

@@ -14,7 +14,8 @@ public final class UnmappedRecordException extends KafkaException {
     }
 
     static UnmappedRecordException createForDecrease(PartitionLog log, long localOffset) {
-        log.getProvenance().markOutdated();
+        // The cached ranges can now give one position two offsets.
+        log.invalidate();
         return new UnmappedRecordException(
                 log, localOffset, true, "its origin coordinates are below its predecessor's, in the same incarnation");
     }

@@ -1,5 +1,6 @@
 package io.sitemirror.gateway.site;
 
+import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.gateway.log.LocalPrefix;
 import io.sitemirror.gateway.log.Provenance;
@@ -37,7 +38,7 @@ final class LogNumbering {
         return prefix;
     }
 
-    boolean hasRestore() {
+    private boolean hasRestore() {
         return incarnations.hasRestore();
     }
 
@@ -49,6 +50,7 @@ final class LogNumbering {
     boolean renumbers(LogNumbering earlier) {
         return incarnations.renumbers(earlier.incarnations)
                 || prefix.endOffset() != earlier.prefix.endOffset()
+                || segments.size() > Math.max(1, earlier.segments.size())
                 || (hasRestore() && !(earlier.hasRestore() && segments.equals(earlier.segments)));
     }
 
@@ -73,15 +75,27 @@ final class LogNumbering {
         return chain.get(chain.size() - 1).incarnation();
     }
 
+    /** A segment that reuses the coordinates of its predecessor has no numbers until its origin has raised its incarnation. */
     int findCopyIncarnation(long localOffset, Uuid topicId, int leaderEpoch, long offset) {
+        int index = segments.size() - 1;
+        while (index >= 0 && segments.get(index).copyOffset() > localOffset) {
+            index--;
+        }
+        int incarnation = findSegmentIncarnation(index, topicId, leaderEpoch, offset);
+        if (index < 1 || !segments.get(index - 1).start().topicId().equals(topicId)) {
+            return incarnation;
+        }
+        Segment segment = segments.get(index);
+        LogPosition previousEnd = segment.previousEnd();
+        boolean reuses = segment.start().offset() < previousEnd.offset()
+                && leaderEpoch <= previousEnd.leaderEpoch()
+                && incarnation <= findSegmentIncarnation(index - 1, topicId, previousEnd.leaderEpoch(), previousEnd.offset() - 1);
+        return reuses ? Provenance.UNKNOWN_INCARNATION : incarnation;
+    }
+
+    private int findSegmentIncarnation(int index, Uuid topicId, int leaderEpoch, long offset) {
         return incarnations.findIncarnation(
-                topicId,
-                leaderEpoch,
-                offset,
-                () -> segments.stream()
-                        .filter(segment -> segment.copyOffset() <= localOffset)
-                        .mapToLong(Segment::historyId)
-                        .reduce(HistoryEntry.NO_ID, (earlier, later) -> later));
+                topicId, leaderEpoch, offset, () -> index < 0 ? HistoryEntry.NO_ID : segments.get(index).historyId());
     }
 
     /** A topic without a history gets one only while its origin exports it. */

@@ -61,12 +61,7 @@ final class WorkerProvenance implements Provenance {
 
     @Override
     public CompletableFuture<Void> refresh(Currency currency) {
-        LogNumbering known = numbering;
-        // After a restore, only the segments tell a copy's records of one leader epoch apart.
-        boolean required = known == null
-                || outdated
-                || currency == Currency.LATEST
-                || (currency == Currency.SEARCH && copy && known.hasRestore());
+        boolean required = numbering == null || outdated || currency == Currency.LATEST;
         CompletableFuture<Void> previous;
         CompletableFuture<Void> result = new CompletableFuture<>();
         synchronized (this) {
@@ -89,11 +84,6 @@ final class WorkerProvenance implements Provenance {
     @Override
     public boolean isOutdated() {
         return outdated;
-    }
-
-    @Override
-    public void markOutdated() {
-        outdated = true;
     }
 
     @Override

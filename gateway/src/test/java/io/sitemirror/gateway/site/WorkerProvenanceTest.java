@@ -157,6 +157,16 @@ class WorkerProvenanceTest {
     }
 
     @Test
+    void replacementWithoutAHigherIncarnationIsNotEnteredAtTheOffsetOfTheLostTail() {
+        copy.appendCopies(0, 0, 5);
+        copy.appendCopies(0, 0, 20);
+        addSegment(0, TOPIC_ID);
+        description.addSegments(new Segment(5, new OriginPosition(TOPIC_ID, -1, 0), new LogPosition(0, 5)).toProto());
+
+        assertThatThrownBy(() -> readOffsets(copy, toPosition(5))).hasMessageContaining("Offset 5 of north.orders-0");
+    }
+
+    @Test
     void workersSeparateAForwardedHeaderFromACopyOfAnUnlistedProducer() {
         copy.appendCopies(CompressionType.NONE, 98, List.of(new OriginHeader(TOPIC_ID, 0, 0)));
         copy.appendCopies(CompressionType.NONE, 99, List.of(new OriginHeader(TOPIC_ID, 0, 5_000)));

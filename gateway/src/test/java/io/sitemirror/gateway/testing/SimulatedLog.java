@@ -252,9 +252,6 @@ public final class SimulatedLog implements LogAccess, Provenance {
     }
 
     @Override
-    public void markOutdated() {}
-
-    @Override
     public int predictIncarnation(int epoch, long offset) {
         return 0;
     }
