@@ -42,7 +42,8 @@ final class ConsumerGroupHandler {
                         ? handover.awaitCommits(body.groupId(), Handover.CONSUMER_REBALANCE_AGE_MS)
                         : CompletableFuture.<Void>completedFuture(null))
                 .thenCompose(unused -> subscription.selectLocalTopics(request, body))
-                .thenCompose(topics -> context.<ConsumerGroupHeartbeatResponseData>forwardMemberRequest(request, localRequest.setSubscribedTopicNames(topics)))
+                .thenCompose(topics -> context.<ConsumerGroupHeartbeatResponseData>forwardMemberRequest(
+                        request, localRequest.setSubscribedTopicNames(topics)))
                 .thenCompose(local -> {
                     if (local.errorCode() == Errors.NONE.code()) {
                         subscription.markAccepted();

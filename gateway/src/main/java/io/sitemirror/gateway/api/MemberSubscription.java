@@ -35,7 +35,8 @@ final class MemberSubscription {
     }
 
     /** Returns the local topics to name in {@code heartbeat}, or null if the coordinator already has them. */
-    CompletableFuture<@Nullable List<String>> selectLocalTopics(Request request, ConsumerGroupHeartbeatRequestData heartbeat) {
+    CompletableFuture<@Nullable List<String>> selectLocalTopics(
+            Request request, ConsumerGroupHeartbeatRequestData heartbeat) {
         if (!heartbeat.memberId().equals(memberId)) {
             memberId = heartbeat.memberId();
             virtualTopics = null;
@@ -51,7 +52,9 @@ final class MemberSubscription {
             return fetchSubscription(request, heartbeat.groupId())
                     .thenCompose(topics -> topics.isEmpty() ? completedFuture(null) : convertTopics(request, topics));
         }
-        return accepted && omittedTopics.stream().noneMatch(this::exists) ? completedFuture(null) : convertTopics(request, known);
+        return accepted && omittedTopics.stream().noneMatch(this::exists)
+                ? completedFuture(null)
+                : convertTopics(request, known);
     }
 
     /** Records that the coordinator has accepted the last heartbeat. */
@@ -63,7 +66,9 @@ final class MemberSubscription {
     private CompletableFuture<List<String>> fetchSubscription(Request request, String groupId) {
         return context.broker()
                 .<ConsumerGroupDescribeResponseData>sendRequest(
-                        new ConsumerGroupDescribeRequestData().setGroupIds(List.of(groupId)), 0, request.header().clientId())
+                        new ConsumerGroupDescribeRequestData().setGroupIds(List.of(groupId)),
+                        0,
+                        request.header().clientId())
                 .thenApply(response -> response.groups().stream()
                         .flatMap(group -> group.members().stream())
                         .filter(member -> member.memberId().equals(memberId))

@@ -2,11 +2,11 @@ package io.sitemirror.gateway.api;
 
 import io.sitemirror.gateway.monitoring.Monitor;
 import io.sitemirror.gateway.numbering.Namespace;
-import io.sitemirror.worker.route.FormerMembers;
 import io.sitemirror.gateway.site.Partitions;
 import io.sitemirror.gateway.site.SiteContext;
 import io.sitemirror.gateway.transport.BrokerChannel;
 import io.sitemirror.gateway.transport.Request;
+import io.sitemirror.worker.route.FormerMembers;
 import io.sitemirror.worker.route.Route;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;

@@ -99,8 +99,9 @@ public final class SearchingLookup implements OffsetLookup {
     private CompletableFuture<Bounds> prepareSearch(PartitionLog log) {
         return access.fetchStartOffset(log)
                 .thenCombine(access.fetchHighWatermark(log), Bounds::new)
-                .thenCompose(bounds ->
-                        log.getProvenance().refresh(log.isCopy() ? Provenance.Currency.LATEST : Provenance.Currency.KNOWN).thenApply(unused -> bounds));
+                .thenCompose(bounds -> log.getProvenance()
+                        .refresh(log.isCopy() ? Provenance.Currency.LATEST : Provenance.Currency.KNOWN)
+                        .thenApply(unused -> bounds));
     }
 
     /** The origin offsets between a position and a copy's first record can all be markers and aborted records. */

@@ -56,6 +56,8 @@ public record VirtualNodes(HostPort advertisedAddress, int nodesPerSite) {
      * keeps its coordinator's address until the ID changes, also after that gateway has ended.
      */
     public int getAdvertisedId(int nodeId) {
-        return nodeId < 0 ? -1 : Math.floorMod(advertisedAddress.toString().hashCode(), ADDRESS_HASH_COUNT) * MAX_NODE_COUNT + nodeId;
+        return nodeId < 0
+                ? -1
+                : Math.floorMod(advertisedAddress.toString().hashCode(), ADDRESS_HASH_COUNT) * MAX_NODE_COUNT + nodeId;
     }
 }

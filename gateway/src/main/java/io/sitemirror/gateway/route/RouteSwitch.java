@@ -1,12 +1,12 @@
 package io.sitemirror.gateway.route;
 
-import io.sitemirror.worker.route.FormerMembers;
 import static java.util.Objects.requireNonNull;
 
 import io.sitemirror.gateway.site.Deployment;
 import io.sitemirror.gateway.site.SiteReadiness;
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.kafka.KafkaClients;
+import io.sitemirror.worker.route.FormerMembers;
 import io.sitemirror.worker.route.Route;
 import io.sitemirror.worker.route.SiteSlots;
 import io.sitemirror.worker.route.SmallTopic;
@@ -17,7 +17,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
@@ -100,8 +99,8 @@ public final class RouteSwitch {
                 ? List.of()
                 : SiteReadiness.awaitReadiness(deployment.getConfig(site), site, readinessTimeout);
         if (!failures.isEmpty()) {
-            throw new IOException("Site " + site + " is not ready after " + readinessTimeout + ": "
-                    + String.join(" ", failures) + " With --force, the clients move now and can repeat more records.");
+            throw new IOException("Site " + site + " is not ready: " + String.join(" ", failures)
+                    + " With --force, the clients move now and can repeat more records.");
         }
     }
 

@@ -1,6 +1,5 @@
 package io.sitemirror.gateway.site;
 
-import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.gateway.log.LocalPrefix;
 import io.sitemirror.gateway.log.Provenance;
@@ -9,6 +8,7 @@ import io.sitemirror.worker.history.HistoryCodec;
 import io.sitemirror.worker.history.HistoryEntry;
 import io.sitemirror.worker.history.OriginHistory;
 import io.sitemirror.worker.kafka.TopicIds;
+import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.offsetsync.map.Segment;
 import io.sitemirror.worker.proto.LogDescription;
 import java.util.IntSummaryStatistics;
@@ -89,13 +89,18 @@ final class LogNumbering {
         LogPosition previousEnd = segment.previousEnd();
         boolean reuses = segment.start().offset() < previousEnd.offset()
                 && leaderEpoch <= previousEnd.leaderEpoch()
-                && incarnation <= findSegmentIncarnation(index - 1, topicId, previousEnd.leaderEpoch(), previousEnd.offset() - 1);
+                && incarnation
+                        <= findSegmentIncarnation(
+                                index - 1, topicId, previousEnd.leaderEpoch(), previousEnd.offset() - 1);
         return reuses ? Provenance.UNKNOWN_INCARNATION : incarnation;
     }
 
     private int findSegmentIncarnation(int index, Uuid topicId, int leaderEpoch, long offset) {
         return incarnations.findIncarnation(
-                topicId, leaderEpoch, offset, () -> index < 0 ? HistoryEntry.NO_ID : segments.get(index).historyId());
+                topicId,
+                leaderEpoch,
+                offset,
+                () -> index < 0 ? HistoryEntry.NO_ID : segments.get(index).historyId());
     }
 
     /** A topic without a history gets one only while its origin exports it. */

@@ -32,7 +32,10 @@ class MemberSubscriptionTest extends GroupScenario {
     private List<String> sendHeartbeat(List<String> topics) throws Exception {
         callSession(
                 session,
-                new ConsumerGroupHeartbeatRequestData().setMemberId("member").setMemberEpoch(4).setSubscribedTopicNames(topics),
+                new ConsumerGroupHeartbeatRequestData()
+                        .setMemberId("member")
+                        .setMemberEpoch(4)
+                        .setSubscribedTopicNames(topics),
                 1);
         return ((ConsumerGroupHeartbeatRequestData) site.requests.get(site.requests.size() - 1)).subscribedTopicNames();
     }

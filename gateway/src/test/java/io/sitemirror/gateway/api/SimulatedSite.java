@@ -1,6 +1,5 @@
 package io.sitemirror.gateway.api;
 
-import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.buffer.ByteBuf;
@@ -50,6 +49,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ApiMessageType;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
@@ -251,7 +251,8 @@ final class SimulatedSite implements BrokerChannel, Workers, LogAccess {
     }
 
     private Map<String, Uuid> getTopicIds() {
-        Map<String, Uuid> ids = new HashMap<>(Map.of("orders", SimulatedLog.getTopicId(0), "north.orders", copyTopicId));
+        Map<String, Uuid> ids =
+                new HashMap<>(Map.of("orders", SimulatedLog.getTopicId(0), "north.orders", copyTopicId));
         if (hasThirdOrigin) {
             ids.put("harbor.orders", new Uuid(7, 7));
         }
@@ -278,12 +279,14 @@ final class SimulatedSite implements BrokerChannel, Workers, LogAccess {
             case OFFSET_FETCH -> fetchOffsets((OffsetFetchRequestData) request);
             case FIND_COORDINATOR ->
                 new FindCoordinatorResponseData().setNodeId(BROKER_ID).setHost("broker");
-            case CONSUMER_GROUP_HEARTBEAT -> new ConsumerGroupHeartbeatResponseData().setErrorCode(consumerGroupError.code());
-            case CONSUMER_GROUP_DESCRIBE -> new ConsumerGroupDescribeResponseData()
-                    .setGroups(List.of(new ConsumerGroupDescribeResponseData.DescribedGroup()
-                            .setMembers(List.of(new ConsumerGroupDescribeResponseData.Member()
-                                    .setMemberId("member")
-                                    .setSubscribedTopicNames(List.of("north.orders", "orders"))))));
+            case CONSUMER_GROUP_HEARTBEAT ->
+                new ConsumerGroupHeartbeatResponseData().setErrorCode(consumerGroupError.code());
+            case CONSUMER_GROUP_DESCRIBE ->
+                new ConsumerGroupDescribeResponseData()
+                        .setGroups(List.of(new ConsumerGroupDescribeResponseData.DescribedGroup()
+                                .setMembers(List.of(new ConsumerGroupDescribeResponseData.Member()
+                                        .setMemberId("member")
+                                        .setSubscribedTopicNames(List.of("north.orders", "orders"))))));
             case INIT_PRODUCER_ID -> new InitProducerIdResponseData().setProducerId(9);
             case HEARTBEAT -> new HeartbeatResponseData().setErrorCode(memberError.code());
             case API_VERSIONS -> listVersions();

@@ -146,8 +146,10 @@ class GatewayFaultsIT {
             fixture.switchRoute(HARBOR);
             fixture.awaitDelivery();
 
-            // The groups have started at both sites. That conflict would refuse later planned switches.
+            // The groups have started at both sites.
             testbed.healSite(NORTH);
+            assertThatThrownBy(() -> fixture.switchRoute(NORTH, Duration.ofMinutes(5)))
+                    .hasMessageContaining("sitemirror failover");
             JavaPrograms.runCommand(
                     testbed, 1, "failover", "--to", HARBOR, "--group", "unmirrored-.*", "--topics", "unmirrored");
         }

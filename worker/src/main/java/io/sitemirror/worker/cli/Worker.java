@@ -1,6 +1,5 @@
 package io.sitemirror.worker.cli;
 
-import io.sitemirror.worker.route.AutomaticSwitch;
 import io.sitemirror.worker.budget.LinkBudgets;
 import io.sitemirror.worker.config.ConfigReloader;
 import io.sitemirror.worker.config.MirrorConfig;
@@ -22,6 +21,7 @@ import io.sitemirror.worker.progress.IncidentLog;
 import io.sitemirror.worker.progress.MissingCopyTracker;
 import io.sitemirror.worker.progress.ProgressLog;
 import io.sitemirror.worker.retention.RetentionService;
+import io.sitemirror.worker.route.AutomaticSwitch;
 import io.sitemirror.worker.route.RouteService;
 import io.sitemirror.worker.runtime.DaemonThreads;
 import io.sitemirror.worker.runtime.ObservableValue;
@@ -266,16 +266,16 @@ final class Worker {
                 status::collectSiteStatus,
                 problems)));
         RouteService.Context routes = new RouteService.Context(
-                        site,
-                        config,
-                        shared.clients(),
-                        shared.admin(),
-                        transport,
-                        membership,
-                        shared.catalog(),
-                        shared.topics(),
-                        shared.internalTopics(),
-                        problems);
+                site,
+                config,
+                shared.clients(),
+                shared.admin(),
+                transport,
+                membership,
+                shared.catalog(),
+                shared.topics(),
+                shared.internalTopics(),
+                problems);
         register(RouteService.start(routes, operations));
         register(AutomaticSwitch.start(routes, operations));
         register(new DigestService(

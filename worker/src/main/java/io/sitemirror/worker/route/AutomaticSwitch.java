@@ -1,8 +1,7 @@
 package io.sitemirror.worker.route;
 
-import io.sitemirror.worker.config.RouteConfig;
-
 import io.sitemirror.worker.config.MirrorConfig;
+import io.sitemirror.worker.config.RouteConfig;
 import io.sitemirror.worker.coordination.SiteAssignment;
 import io.sitemirror.worker.link.Requests;
 import io.sitemirror.worker.link.Service;
@@ -59,7 +58,8 @@ public final class AutomaticSwitch implements AutoCloseable {
     /** Answers other sites on {@code executor}. */
     public static AutomaticSwitch start(RouteService.Context context, Executor executor) {
         AutomaticSwitch service = new AutomaticSwitch(context);
-        Requests.serve(context.transport(), Service.ROUTE_VOTES, executor, (peerSite, request) -> service.createBallot());
+        Requests.serve(
+                context.transport(), Service.ROUTE_VOTES, executor, (peerSite, request) -> service.createBallot());
         service.thread.start(service::runCycle, service::reportFailure);
         return service;
     }
@@ -100,7 +100,8 @@ public final class AutomaticSwitch implements AutoCloseable {
 
     private void requestBallots(MirrorConfig config) {
         for (String site : config.getOtherSites(context.site())) {
-            SiteAssignment assignment = context.membership().getAssignments().get().get(site);
+            SiteAssignment assignment =
+                    context.membership().getAssignments().get().get(site);
             if (assignment == null) {
                 continue;
             }
@@ -144,7 +145,8 @@ public final class AutomaticSwitch implements AutoCloseable {
         Vote vote = step.vote();
         if (vote != null && !step.voteStored()) {
             LOG.warn("Voting to move route '{}' from {} to {}", route.name(), route.activeSite(), vote.candidate());
-            routesTopic.appendRecords(List.of(new TopicAppender.Entry(VOTE_KEY_PREFIX + route.name(), Json.encode(vote))));
+            routesTopic.appendRecords(
+                    List.of(new TopicAppender.Entry(VOTE_KEY_PREFIX + route.name(), Json.encode(vote))));
         }
         if (vote != null) {
             votes.add(vote);

@@ -32,7 +32,10 @@ final class RouteElection {
      * @param voteStored if false, {@code vote} must be stored, and must not be sent yet
      * @param successor the generation to store, or null
      */
-    record Step(@Nullable Vote vote, boolean voteStored, @Nullable Route successor) {
+    record Step(
+            @Nullable Vote vote,
+            boolean voteStored,
+            @Nullable Route successor) {
         static final Step NONE = new Step(null, false, null);
     }
 
@@ -75,15 +78,16 @@ final class RouteElection {
         }
         Observation observation = observations.compute(
                 route.name(),
-                (name, known) -> known != null && known.route().equals(route) ? known : new Observation(route, nowNanos));
+                (name, known) ->
+                        known != null && known.route().equals(route) ? known : new Observation(route, nowNanos));
         long outageNanos = Math.min(nowNanos - observation.startNanos(), findAgeNanos(route.activeSite(), nowNanos));
         if (route.activeSite().equals(site) || outageNanos < FAILURE_TIMEOUT.toNanos()) {
             return Step.NONE;
         }
         if (storedVote == null || !storedVote.replacedKey().equals(route.encodeKey())) {
             return settings.sites().stream()
-                    .filter(candidate ->
-                            availableSites.contains(candidate) && route.slots().sites().contains(candidate))
+                    .filter(candidate -> availableSites.contains(candidate)
+                            && route.slots().sites().contains(candidate))
                     .findFirst()
                     .map(candidate -> new Step(new Vote(route.encodeKey(), candidate), false, null))
                     .orElse(Step.NONE);

@@ -3,9 +3,9 @@ package io.sitemirror.worker.route;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.worker.config.MirrorConfig;
-import io.sitemirror.worker.testing.TestConfigs;
 import io.sitemirror.worker.route.RouteElection.Step;
 import io.sitemirror.worker.route.RouteElection.Vote;
+import io.sitemirror.worker.testing.TestConfigs;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
