@@ -9,3 +9,6 @@
 **Test.** `GroupLifecycleTest.otherReplicatorsCommitThatIsReadAfterTheAdoptionCausesNoConflict`
 
 **Cost.** None known.
+
+**Regression in the state machine.** MirrorMaker 2's second commit raised the count of reset-like commits to 2. When the group's facts arrived, `reclassifyAdvance` made it a rewind,
+which lowered the origin's group from 510 to 506, and in another run to 0. Such commits are no longer counted. The test had only one commit, and now has two.

@@ -187,6 +187,7 @@ class GroupLifecycleTest extends CommitScenario {
     @Test
     void otherReplicatorsCommitThatIsReadAfterTheAdoptionCausesNoConflict() {
         east.killWorkers();
+        east.coordinator.resetOffset("other", east.getPartition(ORIGIN), east.getShift(ORIGIN) + 1);
         east.coordinator.resetOffset("other", east.getPartition(ORIGIN), east.getShift(ORIGIN) + 50);
         TopicCatalog catalog = east.catalog.get();
         Map<String, RemoteTopic> copies = new HashMap<>(catalog.remoteTopics());

@@ -50,12 +50,13 @@ final class CommitRules {
         // epoch.
         boolean resetsTranslation =
                 position.hasTranslation() && update.group.facts.traits().contains(GroupFacts.Trait.SUBSCRIBES);
+        boolean foreign = isForeign(position, commit);
         if (changed) {
             PendingCommit.Kind kind = current && (position.hasOffset() || position.hasFlag(Flag.UNVERIFIED))
                     ? classifyChange(
                             update, position, commit, offset, resemblesReset && (!repeated || resetsTranslation))
                     : classifyStart(position, current && suspended);
-            Version version = isForeign(position, commit)
+            Version version = foreign
                     ? Version.of(update.site, update.createRootLineage()).toFallback()
                     : assignVersion(update, position, commit, kind, current && followsDeletion);
             addCommit(
@@ -66,7 +67,9 @@ final class CommitRules {
                     version.fallback() ? PendingCommit.Kind.ADVANCE : kind,
                     pendingOffset);
         }
-        position.resetCount = resemblesReset ? Math.min(MAX_RESET_COUNT, position.resetCount + (repeated ? 0 : 1)) : 0;
+        // Counted, the commits of another replicator would later be reclassified as resets.
+        position.resetCount =
+                resemblesReset && !foreign ? Math.min(MAX_RESET_COUNT, position.resetCount + (repeated ? 0 : 1)) : 0;
         if (commit.stateMissing()) {
             position.setFlag(Flag.PROVISIONAL, true);
         }
