@@ -340,7 +340,9 @@ final class CopyMatcher {
         if (next != null && next.coordinates().leaderEpoch() < position.leaderEpoch()) {
             return false;
         }
-        if (position.offset() == lastRecord.offset() + 1 || lineage.hasPosition(index, end)) {
+        // The scan can be ahead of the map whose IDs are compared.
+        if (position.offset() == lastRecord.offset() + 1
+                || (map.getSegmentEnd(index).offset() >= position.offset() && lineage.hasPosition(index, end))) {
             return true;
         }
         // The origin may have compacted later records before the target passed them.
@@ -421,7 +423,7 @@ final class CopyMatcher {
             return null;
         }
         OriginPosition end = map.getSegmentEnd(index);
-        boolean continues = continuesPosition(index, start, next);
+        boolean continues = continuesPosition(start, next);
         OriginPosition from = continues ? position : start;
         long nextOffset = next == null ? end.offset() : next.coordinates().offset();
         Hole hole = nextOffset <= from.offset() ? Hole.NONE : finding.hole();
@@ -492,14 +494,11 @@ final class CopyMatcher {
     }
 
     /** Returns whether records from {@code start} on, which begin with {@code next}, extend the target's last segment. */
-    private boolean continuesPosition(int index, OriginPosition start, @Nullable RecordFingerprint next) {
+    private boolean continuesPosition(OriginPosition start, @Nullable RecordFingerprint next) {
         return hasStarted()
                 && start.topicId().equals(position.topicId())
                 && start.offset() >= getMinContinuationOffset()
-                && (start.offset() <= passedOffset
-                        || (!target.segmentHasRecord()
-                                && !isFirstOfTopic(index)
-                                && getStart(index).offset() == target.segmentStartOffset()))
+                && start.offset() <= passedOffset
                 && (next == null
                         ? start.offset() >= position.offset()
                                 || (!target.segmentHasRecord() && start.offset() == target.segmentStartOffset())

@@ -227,6 +227,27 @@ class PeerCopyTest {
                 .anyMatch(cause -> cause.startsWith("The origin lost offsets 5 to 5."));
     }
 
+    /** East appends its queued records while it answers, and Harbor has passed markers at their offsets. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100})
+    void skipsNoRecordAtTheOffsetsOfLostMarkers(int delayMs) {
+        sites.isolate(sites.east);
+        sites.advanceMillis(4_000);
+        partition.appendTransaction(3, false);
+        sites.advanceMillis(1_000);
+        sites.isolate(sites.north);
+        sites.heal(sites.east, sites.harbor);
+        sites.north.restartWorker(0, () -> partition.loseTail(5, false));
+        sites.north.assignShards(0);
+        partition.appendRecords(10);
+        sites.heal(sites.north, sites.harbor);
+        sites.advanceMillis(delayMs);
+        sites.heal(sites.north, sites.east);
+        sites.advanceMillis(10_000);
+
+        assertHarborHas(15);
+    }
+
     @Test
     void reportsNoLossThatAPeerHasFilled() {
         lagHarbor(() -> partition.appendRecords(20));
