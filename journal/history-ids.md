@@ -41,7 +41,7 @@ would copy that whole epoch again. An epoch gets an ID only once it has a record
 
 | Item | Next step |
 |---|---|
-| Only the group state machine puts IDs into checkpoints | When it is the only engine, delete `markReusedEpoch`, `OriginReturns` and the `CopyEnd` verdicts. `withPassedGaps` and `limitAmbiguousTranslation` still serve positions without an ID. |
+| Checkpoints of 023d4171 have no IDs | The `CopyEnd` verdicts, `withPassedGaps` and `limitAmbiguousTranslation` serve those, and can go with them. |
 | A gap has no ID | Its start counts only if one history fits it, so restoring one backup twice can repeat a tail |
 | A backup that lacks an ID gives the same records two | Derive no order from such a pair, as [peers](peer-copies.md) do |
 | A restore within one leader epoch keeps its ID and incarnation | None known; see the first wrong guess |
