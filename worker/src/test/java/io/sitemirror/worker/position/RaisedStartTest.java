@@ -114,6 +114,21 @@ class RaisedStartTest {
                 .isEqualTo(50);
     }
 
+    @ParameterizedTest
+    @CsvSource({"north, 1", "north, 20", "harbor, 1", "harbor, 20"})
+    void otherSitesKeepTheRecordsThatWereDeletedWhileTheGroupWasStopped(String site, int stopSeconds) {
+        joinGroup(site);
+        commitAndWait(site, 10);
+        mesh.getSite(site).coordinator.setSubscribedTopics(GROUP, List.of());
+        mesh.advanceSeconds(1);
+        deleteRecordsWithoutWait(site, 30);
+        mesh.advanceSeconds(stopSeconds);
+
+        joinGroup(site);
+        commitAndWait(site, 35);
+
+        assertThat(fetchIndex("east")).isEqualTo(10);
+    }
     /** The slower consumer falls behind the ranges that the offset map retains. */
     @ParameterizedTest
     @CsvSource({"1", "4"})

@@ -40,6 +40,8 @@ final class CheckpointRules {
             position.setFlag(Flag.CONVERTED, true);
         }
         position.clearFlags(Flag.TOPIC_REPLACED, Flag.RAISED, Flag.REGAINED);
+        // The former members' last commit can be converted after the join.
+        position.setFlag(Flag.RESTARTED, position.hasFlag(Flag.RESTARTED) && position.lastCommitTimeMs == 0);
         long originOffset = progress.position().offset();
         position.clampedEndOffset = originOffset >= position.clampedEndOffset ? 0 : position.clampedEndOffset;
         if (position.unclamped != null && originOffset >= position.unclamped.offset()) {

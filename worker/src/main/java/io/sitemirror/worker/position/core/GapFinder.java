@@ -72,6 +72,7 @@ final class GapFinder {
         boolean continuesOwn = own != null
                 && previous.contains(own)
                 && !position.hasFlag(Flag.RAISED)
+                && !position.hasFlag(Flag.RESTARTED)
                 && !passesUnreadDeletion(offset);
         // A commit among adopted records converts to a lower bound, which advances later without another conversion.
         Progress reached = log.isAmongAdoptedRecords(offset) ? converted.withOffset(Long.MAX_VALUE) : converted;
@@ -152,7 +153,9 @@ final class GapFinder {
 
     private boolean passesUnreadDeletion(long offset) {
         Position.DeletedRange range = position.deletedRange;
-        return range != null && offset >= range.logStartOffset() && position.lastCommitTimeMs >= range.unreadAfterMs();
+        // The departure of the members resets the time of their last commit.
+        long commitTimeMs = position.lastCommitTimeMs == 0 ? commit.timestampMs() : position.lastCommitTimeMs;
+        return range != null && offset >= range.logStartOffset() && commitTimeMs >= range.unreadAfterMs();
     }
 
     /** Such a reset passes the unread records on purpose. The first commit of a consumer without leader epochs equals one. */
@@ -254,7 +257,11 @@ final class GapFinder {
         }
         for (OriginGap gap : starts.isEmpty() ? List.<OriginGap>of() : converted.listGaps()) {
             // A commit at the origin can follow a tail of which it has no gap.
-            if (gap.isLostTail() && own == null) {
+            if (gap.isLostTail()
+                    && own == null
+                    && previous.stream()
+                            .flatMap(checkpoint -> checkpoint.progress().listGaps().stream())
+                            .noneMatch(other -> other.end().equals(gap.end()))) {
                 starts.add(gap.end());
             }
         }

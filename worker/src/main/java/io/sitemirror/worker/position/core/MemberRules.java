@@ -45,6 +45,12 @@ final class MemberRules {
                 position.setFlag(Flag.USED, true);
             }
             position.clearFlags(Flag.OVERWRITTEN);
+            if (subscribed
+                    && position.hasOwnCommit()
+                    && !formerTopics.contains(position.partition.topic())
+                    && !CommitRules.hasRecentCommit(position.lastCommitTimeMs, update.settings, changed.timeMs())) {
+                position.setFlag(Flag.RESTARTED, true);
+            }
             if (departure && formerTopics.contains(position.partition.topic())) {
                 // The recent commits were the members', not those of an assign() consumer.
                 position.lastCommitTimeMs = 0;

@@ -32,7 +32,7 @@ public final class Position {
         RESET_POLICY
     }
 
-    /** The order of the constants is part of the stored format. */
+    /** The order of the constants is part of the stored format. A row of {@link PositionTable} holds at most 23. */
     public enum Flag {
         /** The group has committed the offset here, or has had members that could fetch it. */
         USED,
@@ -73,7 +73,9 @@ public final class Position {
         /** Another site has deleted the group since this site's run began, so its next rewind may be a restart. */
         DELETED_ELSEWHERE,
         /** Another site has returned a checkpoint that this site had lost, and no commit has been converted since. */
-        REGAINED
+        REGAINED,
+        /** Members have joined the empty group since the last converted commit, and may have started at the log start. */
+        RESTARTED
     }
 
     /** The local log start has passed the commit. A commit after {@code unreadAfterMs} has not read the deleted records. */

@@ -29,11 +29,11 @@ final class PositionTable {
     private static final int PACKED = 5;
 
     private static final int VALUE_COUNT = 6;
-    private static final int LEADING_SLOT_SHIFT = 20;
-    private static final int STATE_SHIFT = 24;
-    private static final int RESET_COUNT_SHIFT = 28;
+    private static final int LEADING_SLOT_SHIFT = 23;
+    private static final int STATE_SHIFT = 26;
+    private static final int RESET_COUNT_SHIFT = 29;
     private static final int FLAG_MASK = (1 << LEADING_SLOT_SHIFT) - 1;
-    private static final int FIELD_MASK = 0xF;
+    private static final int FIELD_MASK = 0x7;
 
     private static final int SLOT_OFFSET = 0;
     private static final int SLOT_HISTORY_ID = 1;

@@ -35,7 +35,8 @@ final class TranslationRules {
                 Flag.REMOVAL_UNCHECKED,
                 Flag.RESET_DUE,
                 Flag.UNVERIFIED,
-                Flag.DELETED_ELSEWHERE);
+                Flag.DELETED_ELSEWHERE,
+                Flag.RESTARTED);
         // After a seed, the first commit must still show that the group has not read the former topic.
         position.setFlag(Flag.TOPIC_REPLACED, position.hasFlag(Flag.TOPIC_REPLACED) && position.checkpoints.isEmpty());
         position.state = State.TRANSLATED;
