@@ -63,5 +63,6 @@ One history remains that no evidence of this kind shows: an origin that is reloa
 The estimate above overlooked that an absence is harmless if the remote topic's retention explains it. The partition now waits if the remote topic has deleted nothing, or holds both older and newer records.
 A lookup by timestamp keeps the ordinary search short.
 
-Two samples cannot show a difference between them. Comparing every record before the first append would read all of both sites while nothing is copied, at the start of each migration, so [`verify`](verify.md) does that instead.
-The copy then holds what MirrorMaker 2 left, and lacks nothing that it had before.
+Two samples cannot show a difference between them. At first only [`verify`](verify.md) did, after copying had resumed behind the hole. `PrefixComparison` now compares every record before the first append.
+It uses the record stream, so it stops at 100,000 offsets; a larger partition waits for the operator, who has `verify`. Giving the sink the digest service would spare that step, and was not built.
+The cost is that most production topics wait once, as does one whose remote topic has merely expired or compacted first.

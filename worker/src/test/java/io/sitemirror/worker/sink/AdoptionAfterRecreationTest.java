@@ -70,16 +70,13 @@ class AdoptionAfterRecreationTest extends LinkedSinkScenario {
 
     @ParameterizedTest
     @ValueSource(ints = {0, 198})
-    void continuesIfTheCopyHasDeletedARecordWithALaterTimestamp(int offset) {
+    void doesNotCopyAgainIfTheCopyHasDeletedARecordWithALaterTimestamp(int offset) {
         for (int index = 0; index < 202; index++) {
             origin.appendRecords(createRecords(1, index == offset ? 500 : 100));
         }
         copy.deleteRecordsBefore(offset + 1);
 
-        runSink();
-
-        assertThat(target.getCopiedHeaders(0)).hasSize(2);
-        assertThat(target.problems.getProblems()).isEmpty();
+        assertWaitsForChoice("resume", 2);
     }
 
     @Test
@@ -262,12 +259,47 @@ class AdoptionAfterRecreationTest extends LinkedSinkScenario {
     }
 
     @Test
-    void continuesIfOnlyTheOriginRetainsItsFirstRecord() {
+    void waitsIfOnlyTheOriginRetainsItsFirstRecord() {
         origin.appendRecords(createEarlierRecords(1));
         origin.appendRecords(createRecords(201, 100));
         copy.deleteRecordsBefore(1);
-        runSink();
-        assertThat(target.getCopiedHeaders(0)).hasSize(2);
+
+        assertWaitsForChoice("resume", 2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"recopy, 202", "resume, 2"})
+    void waitsIfTheAdoptedRecordsLackOneBetweenTheOriginsFirstAndLast(String choice, int expectedCount) {
+        origin.appendRecords(createRecords(100, 100));
+        origin.appendRecords(createEarlierRecords(1));
+        origin.appendRecords(createRecords(101, 100));
+
+        assertWaitsForChoice(choice, expectedCount);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {100_000, 100_001})
+    void waitsOnlyAboveTheLimitOfTheComparison(int adoptedCount) {
+        for (int remainingCount = adoptedCount - 200; remainingCount > 0; remainingCount -= 1_000) {
+            origin.appendRecords(createRecords(Math.min(remainingCount, 1_000), 100));
+            copy.appendRecords(createRecords(Math.min(remainingCount, 1_000), 100));
+        }
+        origin.appendRecords(createRecords(202, 100));
+        OriginPosition progress = new OriginPosition(origin.getTopicId(), OriginPosition.UNKNOWN_EPOCH, adoptedCount);
+        RemoteTopic topic = target.catalog
+                .get()
+                .remoteTopics()
+                .get(SinkFixture.COPY)
+                .withAdoptedPrefixes(Map.of(0, new AdoptedPrefix(adoptedCount, progress, 100)));
+        target.catalog.set(new TopicCatalog(true, Map.of(), Map.of(topic.name(), topic), Map.of()));
+        target.syncs.storeProgress(new TopicIdPartition(copy.getTopicId(), 0, SinkFixture.COPY), progress);
+
+        if (adoptedCount > 100_000) {
+            assertWaitsForChoice("resume", 2);
+        } else {
+            runSink();
+            assertThat(target.getCopiedHeaders(0)).hasSize(2);
+        }
     }
 
     private void assertWaitsForChoice(String choice, int expectedCount) {

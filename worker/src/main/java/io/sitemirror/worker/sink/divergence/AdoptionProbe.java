@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * has adopted successors, as after a kill        resume, if the prefix has the origin's first record too
  * </pre>
  *
- * Every other case fits both the same topic and a recreated one, so the operator decides.
+ * Every other case fits both the same topic and a recreated one, so the operator decides. That also applies if a
+ * {@link PrefixComparison} then finds no proof that the prefix is complete.
  */
 public final class AdoptionProbe implements Cancellable {
     /** The last offsets may hold markers, aborted records or compaction gaps. */
@@ -85,7 +86,33 @@ public final class AdoptionProbe implements Cancellable {
         }
     }
 
+    private void comparePrefix() {
+        if (!settings.get().startsAtEarliest() || settings.get().choice() == AdoptionChoice.RESUME) {
+            reportResult(false);
+            return;
+        }
+        operation = new PrefixComparison(scope, prefix, doubt -> {
+            if (doubt == null) {
+                reportResult(false);
+            } else {
+                waitForChoice(
+                        doubt + ", so the copy may lack records that its origin retains. Nothing is copied.",
+                        "If `sitemirror verify` names no record of "
+                                + scope.copy().topic()
+                                + " that you need, add it to migration.resume. Otherwise add it to migration.recopy.");
+            }
+        });
+    }
+
     private void waitForChoice(String evidence) {
+        waitForChoice(
+                evidence + ", so MirrorMaker 2's progress, offset "
+                        + prefix.originEnd().offset() + ", may belong to a former topic. Nothing is copied.",
+                "If the origin was recreated after MirrorMaker 2 had begun, add "
+                        + scope.copy().topic() + " to migration.recopy. Otherwise add it to migration.resume.");
+    }
+
+    private void waitForChoice(String cause, String fix) {
         String subject = scope.copy().topicPartition().toString();
         Cancellable poll = scope.scheduler().scheduleRepeatedly(CHOICE_POLL_INTERVAL, this::applyChoice);
         operation = () -> {
@@ -93,13 +120,7 @@ public final class AdoptionProbe implements Cancellable {
             problems.clear(PROBLEM_KIND, subject);
         };
         if (!applyChoice()) {
-            problems.report(
-                    PROBLEM_KIND,
-                    subject,
-                    evidence + ", so MirrorMaker 2's progress, offset "
-                            + prefix.originEnd().offset() + ", may belong to a former topic. Nothing is copied.",
-                    "If the origin was recreated after MirrorMaker 2 had begun, add "
-                            + scope.copy().topic() + " to migration.recopy. Otherwise add it to migration.resume.");
+            problems.report(PROBLEM_KIND, subject, cause, fix);
         }
     }
 
@@ -148,7 +169,7 @@ public final class AdoptionProbe implements Cancellable {
             long endOffset = Math.min(Math.max(0, timestampOffset) + WINDOW_OFFSET_COUNT, prefix.copyEndOffset());
             searchRecord(firstRecord, endOffset, result -> {
                 if (isSufficient(result)) {
-                    reportResult(false);
+                    comparePrefix();
                 } else {
                     searchRecord(firstRecord, prefix.copyEndOffset(), this::onPrefixSearched);
                 }
@@ -162,7 +183,7 @@ public final class AdoptionProbe implements Cancellable {
 
         private void onPrefixSearched(Result result) {
             if (isSufficient(result)) {
-                reportResult(false);
+                comparePrefix();
             } else {
                 waitForChoice("The adopted records do not include the origin's first record");
             }
