@@ -72,7 +72,6 @@ final class GapFinder {
         boolean continuesOwn = own != null
                 && previous.contains(own)
                 && !position.hasFlag(Flag.RAISED)
-                && !position.hasFlag(Flag.RESTARTED)
                 && !passesUnreadDeletion(offset);
         // A commit among adopted records converts to a lower bound, which advances later without another conversion.
         Progress reached = log.isAmongAdoptedRecords(offset) ? converted.withOffset(Long.MAX_VALUE) : converted;
@@ -276,7 +275,10 @@ final class GapFinder {
         Progress progress = checkpoint.progress();
         OriginPosition start = progress.position();
         boolean locatedAmongAdoptedRecords = start.leaderEpoch() < 0 && start.offset() > 0;
-        return (own == null || (!log.hasReached(own, progress) && own.toCommit().findTopicEnd(start.topicId()) == null))
+        boolean restarts = position.hasFlag(Flag.RESTARTED) && progress.equals(own);
+        return (own == null
+                        || restarts
+                        || (!log.hasReached(own, progress) && own.toCommit().findTopicEnd(start.topicId()) == null))
                 && (progress.exact() || locatedAmongAdoptedRecords)
                 && (checkpoint.version().seed() || !checkpoint.version().fallback());
     }
