@@ -82,16 +82,19 @@ One run each, on 7 shared vCPUs of a 32-vCPU AMD EPYC machine whose load average
 | 1,000 librdkafka 2.0.2 members in 250 groups, by a script that is not in the repository; North is killed | The last assignment came 14.6 s after the kill, of which `switch` took 3.5 s. Pause 15.3 s at a resolution of 1 s; 0 skips, 11 repeats, no failed write. The gateway had 260 MB resident. |
 | `bench switch --members 1000`, 10,000 deliveries/s | The switch to East completed in 49 s. At the failback a KIP-848 member's `poll` threw "No current assignment for partition", which ended the run without its check. |
 | The same at 1,000 deliveries/s, with a heap of 6 GB | Not every group received records within 180 s of the start, at a load average of 290. The clients' JVM used 2.3 cores and 6.7 GB, and the gateway 0.2 cores. |
+| The same with a group started every 200 ms | Complete: 0 skips, 0 of 964 writes lost. All had rejoined after 45 s, and 38 s at the failback, which **misses 30 s**; pauses of 39 s and 22 s. 14,917 repeats, at most 239 per group, which is 60 s of records over both switches and more than a commit interval plus the checkpoint age. The load average was 240 to 270. |
+| `bench switch --members 200` | Pauses 9.4 s and 5.4 s; all had rejoined after 19 s and 20 s; 0 skips, 484 repeats, 0 of 2,879 writes lost |
 | `chaos` with 7 faults, 4 switches and 4 killed gateways | 0 skips, 459 repeats in three groups, 0 of 2,166 writes lost |
 | `demo` | Pause 8.5 s; no skip or repeat |
 | `bench gateway --scale 0.3 --rounds 1` | 21,500 one-record fetches per CPU second of an origin and 15,500 of a copy, which misses 30,000; 800 MB/s; 0.6 ms added at the p99. The warm-up was 60,000 fetches per site, probably too few for the compiler. |
 | Jazzer on `RequestFuzzTest` with `MeteredReader` | 416,000 inputs in 90 s, no finding |
 
-The exception of the KIP-848 member resembles known races between that client's two threads when it loses its partitions (KAFKA-16227), but its stack was not recorded. `GatewayClients` now prints it.
+While they start, Java's KIP-848 members use about ten times the CPU time of classic ones, and the load average was close to their number of 250. They probably spin while they wait for a
+response; whether they do so without a gateway was not tested. The exception of the KIP-848 member resembles known races between that client's two threads when it loses its partitions (KAFKA-16227), but its stack was not recorded. `GatewayClients` now prints it.
 
 ## Next steps
 
-1. Repeat `bench switch --members 1000` and `bench gateway` on idle cores, and find the cause of both incomplete runs above.
+1. Repeat `bench switch --members 1000` and `bench gateway` on idle cores, and check the repeats and the KIP-848 members' CPU time there.
 2. Keep librdkafka from reporting that all brokers are down, on which `kcat` exits: advertise a node that it has never dialled, and hold that connection until a site serves.
 3. Give gateways a certificate of their own, which workers accept only for the gateway service. Today a gateway holds every site's worker key.
 4. Refuse only the topics and groups that an ACL with a host concerns.

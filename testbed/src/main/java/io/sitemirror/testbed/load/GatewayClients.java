@@ -34,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 public final class GatewayClients implements AutoCloseable {
     public static final String TOPIC = "gateway-orders";
 
+    /** A starting KIP-848 member uses much CPU time, so hundreds that start at once starve the brokers that they wait for. */
+    private static final long GROUP_START_INTERVAL_MS = 200;
+
     private static final int VALUE_BYTES = 100;
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(1);
 
@@ -82,10 +85,12 @@ public final class GatewayClients implements AutoCloseable {
             if (protocol != Protocol.ASSIGN) {
                 subscribedGroups.add(groupId);
             }
+            long delayMs = groupIndex * GROUP_START_INTERVAL_MS;
             IntStream.range(0, options.groupSize())
-                    .forEach(memberIndex -> threads.startThread(
-                            groupId + "-" + memberIndex,
-                            () -> runMember(createConsumer(consumerServers, groupId, protocol, memberIndex), group)));
+                    .forEach(memberIndex -> threads.startThread(groupId + "-" + memberIndex, () -> {
+                        Thread.sleep(delayMs);
+                        runMember(createConsumer(consumerServers, groupId, protocol, memberIndex), group);
+                    }));
         }
     }
 
