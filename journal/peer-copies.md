@@ -96,6 +96,7 @@ Records that a cleaner has removed at any site are superseded, and are not requi
 - The cached leader epoch shows that a chain's head is too late. After a clean election it can be older than the chain: 5 of 12,000 position seeds repeated records.
 - When both sites hold an unordered lost tail, each may take the other's. Both then have the same records in opposite orders. Timestamps decide now.
 - A segment that the peer started after the target's last record is new to the target. A second unclean election brings a tail back under another ID. `LostTailIT` found the repeat; the simulation has no such fault.
+- A scan and the map that chose it agree. The scan continued with later maps, so IDs that covered only the earlier end confirmed a target's lost markers, and 2 of 20,000 seeds skipped records.
 - Any record that a peer would serve is a reason to wait for it. About 1 in 40 seeds then waited for records that the origin had.
 
 SEEDS

@@ -256,9 +256,9 @@ final class UpstreamSelector implements PeerSearch.Listener {
         boolean exported = settings.get().isEnabled(getIndex());
         String relay = findRelay();
         if (relay != null) {
- // A block of the origin would outdate the request.
- queue.unsubscribe();
- startSearch(createRequest(Verdict.NONE, null, null), relay, false);
+            // A block of the origin would outdate the request.
+            queue.unsubscribe();
+            startSearch(createRequest(Verdict.NONE, null, null), relay, false);
             relayed = true;
         } else if (exported && context.peers().isConnected(origin.site())) {
             retryImmediately();
