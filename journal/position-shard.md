@@ -54,6 +54,11 @@ That tree can be built again with `git revert -X theirs`. Later commits do not c
 the new worker was killed, got offset 0 in some partitions at all three sites. Only workers of 023d4171 ran after that. The cause is unknown. 300 such deletions on real brokers and 6,000 simulated ones did not
 repeat it. The test now prints the group's positions when it fails.
 
+Two later runs held every exercised promise: seed 1 at 43e30e05 (oldest checkpoint 7.6 s), and seed 2 with the code of 5334c212 (4.7 s).
+
+**No `chaos` run of this shell has passed.** Two runs on seven shared cores, at load averages of 100 and 137, did not sustain their load. P2 to P4, P6 and P7 held. P5 was violated with 26.8 and 43.7 s, and the second run also had local writes of 13 s.
+Saturation is the likely cause, but only a run on idle cores can show that.
+
 ## Speed
 
 `bench recovery --outage 60s --workers 3 --kill-worker --group-ramp-up 15s --warm-up 25s`, alternating with 1088fcfc. Times are in seconds.
@@ -108,7 +113,7 @@ After a takeover, that time starts again. `ProgressTracker` covers the first ans
 
 ## What remains
 
-1. Profile a real worker after a link's return. A JFR recording needs `jcmd JFR.dump`, because the testbed kills its workers.
+1. Run `chaos` on idle cores, also with five brokers. Profile a real worker after a link's return. A JFR recording needs `jcmd JFR.dump`, because the testbed kills its workers.
 2. Move the test harness to `position.testing`, and group the tests by behaviour.
 3. The fallbacks for 0.1.0 in `SiteAggregator.findUnreportedAge` and `SinkTask.addObservedHistory`.
 4. Once a rollback to 023d4171 is no longer supported, delete the derived fields, `encodeLegacySeeds`, `continueRevision` and the verdicts on copy ends. Keep the readers.
