@@ -38,13 +38,16 @@ members, use the range assignor or KIP-848. Rotating the slot by `p` would move 
 | The origin's offset | The spike skipped 191 to 895 records after a lost tail. |
 | A number that the origin raises at every lost tail, and the offset | The origin cannot always know: Kafka keeps no trace of a truncation. |
 | Bit fields: incarnation, leader epoch, offset | The spike had 44 bits of offset, so epoch 512 exceeds 2^53 before any incarnation. Within 53 bits, 5 + 13 + 35 would limit a partition to 34 billion records. |
-| **`incarnation * 2^48 + epoch * 2^30 + offset`** | Chosen |
+| **`(incarnation + 1) * 2^48 + epoch * 2^30 + offset`** | Chosen |
 
 An epoch only has to advance the number by more than a lost tail, not by more than the whole log. The sum therefore has room for 2^17 epochs together with
-2^47 offsets, and stays exact in a double for 32 incarnations. The costs:
+2^47 offsets, and stays exact in a double for 31 incarnations. The costs:
 
 - A virtual offset cannot be decoded without the log. No operation needs that: every lookup compares encoded values.
 - A lost tail of more than 2^30 offsets per elapsed epoch does not increase. A copy then stops with an error; an origin refuses positions beyond its end.
 - The difference of two offsets includes 2^30 per election. Fetch responses therefore give watermarks relative to the position, and lag monitors must ask the brokers.
 
 The incarnation is the workers' (`docs/history-ids.md`). It can rise after clients have seen it, which invalidates the partition's cursors and repeats records.
+
+The numbers below 2^48 are for records without such coordinates: those adopted from MirrorMaker 2, and those of a topic that was deleted before it had a history. They get `(slot + 1) * 2^42 + local offset`.
+A shared range cannot work. Their numbers would have to be at most the true ones, so that a position from there passes nothing at the origin, and at least the true ones for the opposite move.

@@ -11,7 +11,7 @@
 | **The leader of the route's first site creates it; every leader fetches its peers' latest generations** | Chosen. Creation waits until all sites of the route answer that they lack it, because a silent one could hold another numbering. |
 
 The first generation has the decision time 0, so a concurrent `switch` replaces it. A leader reads the whole topic every 2 s instead of tailing it: it has one record per switch,
-and a restore or a deletion then needs no code. Nothing else is stored in that topic, because `RestoreCheck` takes its last record as evidence.
+and a restore or a deletion then needs no code. `RestoreCheck` takes its last record as evidence, so workers write there only while they reach a peer.
 
 ## Prepared topics
 
