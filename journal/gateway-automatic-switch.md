@@ -23,7 +23,8 @@ A site whose workers are all down for 10 s is left too. Its gateways could not a
 
 ## Evidence
 
-`RouteElectionTest` has the rules. `AutomaticSwitch` has no test.
+`RouteElectionTest` has the rules. `AutomaticSwitch` has no test. In one run on the testbed, with that refusal removed, North was killed under a librdkafka 2.14.1 consumer and an idempotent producer.
+East stored the generation 12 s later, and the consumer paused for 16.9 s. It received all 3,364 records and repeated 4, and the route stayed when North returned.
 
 ## Before it is enabled
 

@@ -87,6 +87,10 @@ final class RunningGroup implements AutoCloseable {
     }
 
     void restartMembers() throws IOException {
+        if (kind == Kind.KCAT) {
+            // After SIGTERM, kcat commits the record of its last poll without printing it.
+            processes.forEach(process -> process.toHandle().destroyForcibly());
+        }
         close();
         startMembers();
     }
