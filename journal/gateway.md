@@ -58,7 +58,8 @@ by an empty assignment. Joins wait 0.6 s longer. Members receive records until t
 librdkafka 2.14.1 (classic, KIP-848), KafkaJS 2.2.4 and Sarama 1.22.1, which is Debian's. No current Go client was available. All use `auto.offset.reset=latest` and commit every 500 ms,
 and four groups have two members. An idempotent Java producer writes 50 records/s through the gateway. Every group must receive every acknowledged record.
 
-One run of the added partitions lacked one record of kcat, which the test had restarted with SIGTERM. kcat drops the record of its last poll then, which is the presumed cause, so the test now kills it.
+Two runs of the added partitions each lacked one record, of kcat and of the Python consumer, which the test had restarted with SIGTERM. Both programs then committed the record of their last poll
+without printing it, which is the presumed cause. The test now kills kcat, and the Python consumer finishes its loop.
 No other group skipped a record. The figures are from one to three runs per scenario, on 7 vCPUs of a loaded machine and at several commits; the whole class has not run in one piece.
 
 | Scenario | Repeats per subscribed group | Longest gap between records |

@@ -5,6 +5,7 @@ Usage: librdkafka_consumer.py BOOTSTRAP_SERVERS GROUP TOPIC COMMIT_INTERVAL_MS G
 
 import signal
 import sys
+import threading
 
 from confluent_kafka import Consumer
 
@@ -21,10 +22,12 @@ def main() -> None:
             "check.crcs": True,
         }
     )
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit())
+    # An exit in the handler would commit the record of the last poll without printing it.
+    stopped = threading.Event()
+    signal.signal(signal.SIGTERM, lambda *_: stopped.set())
     consumer.subscribe([topic])
     try:
-        while True:
+        while not stopped.is_set():
             message = consumer.poll(0.1)
             if message is None:
                 continue
