@@ -99,7 +99,19 @@ Records that a cleaner has removed at any site are superseded, and are not requi
 - A scan and the map that chose it agree. The scan continued with later maps, so IDs that covered only the earlier end confirmed a target's lost markers, and 2 of 20,000 seeds skipped records.
 - Any record that a peer would serve is a reason to wait for it. About 1 in 40 seeds then waited for records that the origin had.
 
-SEEDS
+## Seeds
+
+Seeds 0 to 54,999 ran with the code of `2885029d`, and 38 failed. The run ended there for lack of CPU time, so 100,000 seeds without a violation are not reached.
+
+| Seeds | Failure |
+|---|---|
+| 5332, 19322, 36119 | A record was skipped. In 19322 and 36119, a second ID made a trimmed peer's hole look lost at the origin; both pass with the next change to `CopyMatcher`. In 5332, an origin without IDs reused the epoch of a copy that had only markers. |
+| 6227, 32178 | A record was repeated. In 6227 and 32178, it had two IDs, and the origin had deleted it. |
+| 23, such as 2688, 3012, 9473, 13697, 15682, 17178 | P8 was missed. Of those examined, most had a restore that gave one epoch's start two IDs, often after a cut between the survivors. |
+| 6, such as 17468, 19223, 23558 | A copy waited without a reason that the oracle accepts |
+| 4, such as 1164, 9059, 23022 | A copy lacked records without `longer_copy_at_peer` |
+
+About 1 seed in 1,000 also misses P8 with an origin that assigns no IDs, which the simulation counts instead of failing.
 
 ## Next steps
 

@@ -100,6 +100,20 @@ final class CopyLineage {
                 && end.historyId() != target.lastRecordHistoryId();
     }
 
+    /** Returns whether the segment's IDs may name records that the origin's chain has under other IDs. */
+    boolean mayHaveSecondIds(int index) {
+        List<HistoryEntry> originChain = target.history().chain();
+        return history.listChain(map.segments().get(index).historyId()).stream()
+                .anyMatch(entry ->
+                        originChain.stream().anyMatch(other -> other.id() != entry.id() && hasSameStart(entry, other)));
+    }
+
+    private static boolean hasSameStart(HistoryEntry first, HistoryEntry second) {
+        return first.topicId().equals(second.topicId())
+                && first.leaderEpoch() == second.leaderEpoch()
+                && first.startOffset() == second.startOffset();
+    }
+
     private boolean isOffChain(int index) {
         long id = identifyEnd(index).historyId();
         return id != NO_ID && target.history().chain().stream().noneMatch(entry -> entry.id() == id);
@@ -173,9 +187,7 @@ final class CopyLineage {
         // A backup can have an epoch's first records without its ID, after which the same records have two IDs.
         boolean ambiguous = first.stream()
                 .filter(entry -> !second.contains(entry))
-                .anyMatch(entry -> second.stream()
-                        .anyMatch(other -> other.leaderEpoch() == entry.leaderEpoch()
-                                && other.startOffset() == entry.startOffset()));
+                .anyMatch(entry -> second.stream().anyMatch(other -> hasSameStart(entry, other)));
         return ambiguous && !separatesEqualStarts ? UNKNOWN_OFFSET : history.findCommonEnd(end, position);
     }
 }

@@ -433,7 +433,10 @@ final class CopyMatcher {
             finish();
             return null;
         }
-        boolean lost = diverged || (next != null && successor != null) || isReplacedBefore(index, from.offset());
+        // The origin may still have the records of a hole if only ambiguous IDs say that it has lost them.
+        boolean lost = isReplacedBefore(index, from.offset())
+                || ((diverged || (next != null && successor != null))
+                        && !(isLoss(hole) && lineage.mayHaveSecondIds(index)));
         BiPredicate<Hole, Long> mayPass = (kind, endOffset) -> kind == Hole.NONE
                 || kind == Hole.DELETED_AT_ORIGIN
                 || (kind == Hole.COMPACTED && request.acceptsCompaction())

@@ -14,6 +14,7 @@ import io.sitemirror.worker.feed.TargetCopy;
 import io.sitemirror.worker.history.OriginHistory;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.kafka.produce.ProduceBatch;
+import io.sitemirror.worker.offsetsync.store.SyncTopic;
 import io.sitemirror.worker.sink.status.PartitionProblems;
 import io.sitemirror.worker.status.FlowStatus;
 import io.sitemirror.worker.status.Problem;
@@ -246,6 +247,27 @@ class PeerCopyTest {
         sites.advanceMillis(10_000);
 
         assertHarborHas(15);
+    }
+
+    /** The backup has the leader epoch's records without its ID, so the peer's copy of them looks like a lost tail. */
+    @Test
+    void passesNoDeletedRecordsOfThePeerThatTheOriginHasUnderAnotherId() {
+        SimulatedLog histories = sites.north.cluster.getLog(SyncTopic.HISTORIES);
+        long historiesEndOffset = histories.getEndOffset();
+        lagHarbor(() -> {
+            partition.getOriginLog().electLeader();
+            IntStream.range(0, 20).forEach(index -> partition.appendRecords(1));
+        });
+        partition.trimCopy(sites.east, sites.east.getLog(0).getEndOffset() - 2);
+        sites.isolate(sites.north);
+        sites.north.restartWorker(0, () -> histories.truncate(historiesEndOffset));
+        sites.north.assignShards(0);
+
+        sites.heal(sites.east, sites.harbor);
+        sites.heal(sites.north, sites.harbor);
+        sites.advanceMillis(15_000);
+
+        assertHarborHas(25);
     }
 
     @Test
