@@ -112,6 +112,7 @@ in the seconds after an origin's restart.
 | Convert every origin commit again after an election | With one replica, a commit in a tail that was lost a second later passed the replacement | Only after a provably clean election |
 | Outdated facts are returned to their sender | Flows filter the topics, so two sites' facts can differ for good and would be exchanged without end | Only a missing deletion or acknowledgement is sent again |
 | A deletion counts only if it removes the site's own commit | A further commit of a cut-off site had replaced it, and the reset was lost | It counts if the site has a checkpoint |
+| Every advance without a leader epoch is reclassified | MirrorMaker 2's synced commits became a rewind, and lowered the origin's group to 0 | Fallback versions stay |
 | A lost tail's gap tells how far the group has read | A restore reuses its coordinates, so the same gap marked the replacement as read | `GapFinder.leaveLostTail` drops such gaps |
 
 ## Measurements
@@ -127,7 +128,28 @@ java -cp TEST_CLASSPATH [-Dsimulation.episodeCount=N] [-Dsimulation.electionPoli
     io.sitemirror.worker.position.PositionSimulationTest FIRST_SEED COUNT [history]
 ```
 
-The results of the last search follow with its commit.
+The target of 100,000 seeds is missed: the shared cores ran about 20 seeds per second, and each fix restarted the search.
+
+| Search | Code | Seeds | Failed | Violations |
+|---|---|---|---|---|
+| `PositionSimulation` | 11eea005 | 1,000 to 4,999 | 9 | 6 `STATE_ISOLATION`, 2 `BOUNDED_REPEATS`, 1 `REWIND_KEPT` |
+| The same without the fast path | 11eea005 | 0 to 699 | 0 | Only the violations were compared, not the offsets. The build had a `FastPath.prepare` that finds no leading checkpoint. |
+| The same with one replica | 11eea005 | 0 to 999 | 1 | `BOUNDED_REPEATS`, seed 574 |
+| `PositionSimulation` | 9fa7a266 | 1,000 to 6,999 | 18 | 8 `STATE_ISOLATION`, 6 `BOUNDED_REPEATS`, 3 `REPORTED_AGE`, 1 `REWIND_KEPT` |
+| `HistorySimulation` | 11eea005 | 0 to 699 | 0 | |
+| The same with four episodes | b37a3980 | 5,000 to 6,199 | 15 | 11 `NO_SKIP`, 2 `REWIND_KEPT`, 1 `FAILOVER_SUCCESS`, 1 `BOUNDED_REPEATS` |
+
+No `PositionSimulation` seed of these searches skipped a record or had a false success. Each seed is counted by its first violation.
+
+| Seeds | Cause |
+|---|---|
+| `STATE_ISOLATION` | Presumably the wait for a state partition without a leader; the simulation does not place those on the brokers of `__consumer_offsets`. The one traced seed, 348, had another cause and is fixed. |
+| 1121 | A rewind arrives 0.5 s after P5's limit, because the state partition's broker and then a worker failed |
+| 574 | A client keeps its first leader epoch, and the shard's new owner has no samples of the election |
+| 5614 | The simulation's expiry removes a young translation, which probably counted as a deletion |
+| 6671, 6962 | A site without stored state withholds its exports; only 6671 was traced |
+| 1114, 2669, 3283, 5566, 6384, 6699 | Repeats, or an age that is too low. Not traced. |
+| History seeds | All 14 with a skip, lost rewind or false success have a raised start beside a lost tail, a restore or a deletion. In the traced ones, a loss inside a lost tail ends at an offset of the replacement, or is trimmed by a position there. The other repeats a former topic after a restore. |
 
 `DeletionSimulationTest` passed 9,998 of 10,000 seeds. Seeds 8447 and 8745 restart in a cut, which is a reported conflict, and then delete
 the group at one participant. The other participant's commits remain.
@@ -166,6 +188,8 @@ Heap is the core's own, including the group's share; the shell adds its objects.
 
 | Case | Class | Why it is open |
 |---|---|---|
+| A raised start passes deleted records in or after a lost tail, or the group is then deleted at that site | Skip | Gaps have no history ID; see the history seeds above |
+| An `assign()` consumer restarts within seconds of a deletion of its unread records | Skip | It equals a running consumer that has read them |
 | With one replica, a tail is lost between two samples, and a consumer commits in it | Skip | See the first proof |
 | A member joins before an expired offset is restored, and starts at `latest` | Skip | See the second proof |
 | A topic is deleted, and an unread rewind in it is compacted | Lost rewind | The only safe reaction rewinds every group of the topic to its start. A compaction lag prevents it. |

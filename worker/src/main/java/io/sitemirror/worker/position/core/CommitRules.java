@@ -217,7 +217,10 @@ final class CommitRules {
 
     /** The group turns out to commit leader epochs or to have members, so an advance without either was a reset. */
     static void reclassifyAdvance(GroupUpdate update, Position position) {
-        if (position.hasOwnCommit() && position.resetCount > 1 && position.resetCount < MAX_RESET_COUNT) {
+        // Another replicator's commits have no leader epoch either.
+        boolean foreign =
+                position.listVersions().stream().anyMatch(own -> own.site().equals(update.site) && own.fallback());
+        if (!foreign && position.hasOwnCommit() && position.resetCount > 1 && position.resetCount < MAX_RESET_COUNT) {
             long timestampMs = position.recordTimestampMs;
             exportOffset(
                     update,

@@ -279,4 +279,23 @@ class GroupMachineTest {
     private void assertOffsets(TopicPartition partition, long atNorth, long atEast, long atHarbor) {
         assertThat(mesh.fetchOffsets(partition)).containsExactly(atNorth, atEast, atHarbor);
     }
+
+    @Test
+    void otherReplicatorsCommitsBecomeNoRewindWhenTheGroupShowsItsEpochs() {
+        Group group = new Group("migrated", east.group.getSettings(), 0);
+        for (long offset = 1; offset <= 2; offset++) {
+            GroupMachine.applyEvent(
+                    group,
+                    new GroupEvent.Committed(
+                            FIRST, offset, -1, "", offset, offset, offset, false, false, GroupEvent.Adoption.IN_PREFIX),
+                    (changed, index, changes) -> {});
+        }
+
+        GroupMachine.applyEvent(
+                group,
+                new GroupEvent.FactsReceived(GroupFacts.EMPTY.addTrait(GroupFacts.Trait.COMMITS_EPOCHS)),
+                (changed, index, changes) -> {});
+
+        assertThat(group.readPosition(0).listVersions()).singleElement().matches(Version::fallback, "is a fallback");
+    }
 }
