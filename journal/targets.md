@@ -1,47 +1,52 @@
 # Targets and results
 
 The state of the targets since `023d4171`. Bold results miss their target. A figure is one run unless several are given.
-[known-issues.md](../docs/known-issues.md) lists the losses and wrong answers that remain.
+[known-issues.md](../docs/known-issues.md) lists the losses and wrong answers that remain, and [the independent check](independent-check-positions-and-survivors.md) its 20 findings.
 
-## Records, access and answers
+## Reproductions and fault runs, at `53863273`
 
 | Target | Result |
 |---|---|
-| The 15 reproductions for records, access, deployments and survivors | All exit with 0 at `303ff794` |
-| The 60 reproductions of earlier bugs | 57 exit with 0: 54 at `303ff794`, and three at `96396e65`, after an undone change and a timeout of the runner had failed them. **Three exit with 1**, see below. |
-| A copy deletes no record that its origin may hold | Holds with the Delete ACL, **except after a change of `cleanup.policy` during a cut**, for which **`verify` exits with 0**. **Not guaranteed without that ACL.** |
-| A copy is no more readable than its origin | Built, with [remainders](../docs/security.md#who-can-read-a-copy). No independent test. |
-| What a successor needs is stored first | **Open** for last records that are deleted before their syncs, and for a fence that never completes |
-| A partly written configuration file exports nothing more | **Open**; [a fix was undone](bug-start-on-truncated-config.md) |
-| `upgrade-test` from `023d4171` | P1 to P7 held at `5a692dff` (transactional) and `bf52e3b9` (compacted) |
-| `chaos` with 24 worker, link and site faults, one broker per site, seed 4105 | P1 to P8 held at `bf52e3b9`. At `3c3c8b54`, **P5 was missed** with 14.6 s in a cut path, which `db834e63` addresses. No run had broker faults, except those of `ChaosIT`. |
+| 21 reproductions for records, access, deployments, survivors and verdicts | All exit with 0. The one for a trial start passes because `status` names the group; **it still skips**. |
+| The 60 reproductions of earlier bugs | **50 exit with 0**, see below |
+| `upgrade-test` from `023d4171`, with rewinds, conflicts and deletions, seed 5101 | P1 to P7 held. **The first such run, at an earlier commit, reset a deleted group to 0**, which is not traced. |
+| `chaos` with 12 faults and gateway clients, three brokers per site, seed 5102 | P1 to P7 held, with checkpoints up to 4.9 s old; the load was not sustained. **Two earlier runs on saturated cores missed P5, and one P1.** |
 
-Two of the three compare the number in a copy's `retention.ms` with its origin's, which copies no longer take over; neither lost a record. In the third, kafka-python 2.0.2 receives markers, as at `023d4171`.
+- Seven reproductions move a group whose subscription no broker can confirm, which `failover` and the start gate now refuse. They exit with 0 once they declare their topics or accept that state.
+- Two compare the number in a copy's `retention.ms` with its origin's, which [cannot be equal](copy-retention.md). Neither loses a record.
+- In one, kafka-python 2.0.2 receives markers, as at `023d4171`.
+
+## Records and access
+
+| Target | Result |
+|---|---|
+| A copy deletes no record that its origin may hold | Holds with the Delete ACL, **except if a change of `cleanup.policy` takes over 27 s to arrive**; `verify` then fails. **Not guaranteed without that ACL.** |
+| A copy is no more readable than its origin | **Not for the records of the cycle before the origin notices a restriction** |
+| Missed tombstones are repaired | **Not in three cases**, which are reported |
+| A partly written configuration file exports nothing more | Holds for every prefix of the file in effect. [Two cases](bug-start-on-truncated-config.md) equal a complete file. |
 
 ## Survivors
 
 | Target | Result |
 |---|---|
-| The fill starts within 10 s | 4.9 s at 40 Mbit/s with 60 partitions; 6.4 s with a killed worker at each survivor |
-| It uses 85% of the budget | 96% and 89% in those runs. **Not measured at 400 Mbit/s.** |
-| 100,000 seeds without a violation | **43 fail: three skip a record, one repeats one, and 39 miss P8.** Of 3,000 seeds, **331 more miss P8** after a listed trigger. |
-| An independent test finds no gap | **It found one**, which `ac163ec0` fixes. Its shortest case then had no gap; the others did not run again. |
-| P5 with one path cut | 9.1 s for advances; **a start, move or rewind waits for the path** |
-| A client that keeps its first leader epoch is translated exactly | With several replicas; **not with one** |
-| A site under a new name gets a removed origin's records; one crossing of a link | **Not built** |
+| The fill starts within 10 s, and uses 85% of the budget | 4.9 s and 96% at 40 Mbit/s, before `1088fcfc`. **Not measured since, nor at 400 Mbit/s.** |
+| 100,000 seeds without a violation | **38 of 55,000 fail at `2885029d`: three skip a record, two repeat one.** Two of the skips are fixed. |
+| An independent test finds no gap | It found one with a cut peer, which is fixed. **With a peer's brokers down for 60 s, a gap remains**, and is mostly unreported. |
+| P5 with one path cut | In the simulation, also for starts, moves and rewinds |
+| A client that keeps its first leader epoch is translated exactly | With several replicas; **not always with one** |
+| A new site gets a lost origin's records; one crossing of a link | Built: `lost-sites` and `links.*.relay` |
 
-## The new position core
+## The position core
 
-It runs only in tests. [position-core.md](position-core.md) and [position-shard.md](position-shard.md) have the steps to the switch.
+The state machine is the only core. [position-core.md](position-core.md), [position-shard.md](position-shard.md) and [position-verdict.md](position-verdict.md) have the details.
 
 | Target | Result |
 |---|---|
-| The retained scenario tests pass | **784 of 823**; 25 are skipped as deleted rules, and **14 fail** |
-| The simulation is no worse than with the old core | **13 against 5** of 3,000 seeds at one commit, and **7 against 4** of 2,000 at another. None skips a record; **one loses a rewind**. |
-| About 3,000 lines in the core, and eight timers | **5,950** lines, and eight timers |
-| 5 µs and 200 bytes per position | The core alone: 0.1 µs per advance, and 127 to **335** bytes. A whole shard was not measured. |
-| A dry run over 200,000 groups in 30 s | **63.5 s** with the old core, on shared cores |
-| Episodes with recreation, lost tails, restores and deletions in the composed simulation | **Not built** |
+| 100,000 seeds without a skip, lost rewind or false success | Seeds 100,000 to 107,999 at `53863273`: **27 fail, five with a false success**; none skips or loses a rewind. The old core failed 4 of 2,000. |
+| The same with recreations, lost tails, restores and deletions | 500 seeds of four episodes: **three skip** |
+| About 3,000 lines in the core, and 12,000 in the package | **6,400 and 23,300** |
+| 5 µs and 200 bytes per position | 4.5 to 5.7 µs in the simulation, **not measured in a worker**; **490 bytes** |
+| A dry run over 200,000 groups in 30 s | **44 s** on busy cores, with checkpoints 1.0 s old |
 
 ## Recovery
 
@@ -49,20 +54,18 @@ It runs only in tests. [position-core.md](position-core.md) and [position-shard.
 
 | Target | Result |
 |---|---|
-| Recovery from 180 s in 40 s | **51.0, 40.7** and 39.4 s; `023d4171` took 138.6 s |
-| Maximum checkpoint age of 8 s in those runs | **9.8, 9.8 and 9.5 s**; `023d4171` had 7.4 s. P5 held. |
-| 10 s with all defaults | 8.2 s |
-| Recovery from a 5 s cut in 6 s | 3.0 s |
-| 10 s after a site's return | 9.8 s with 2,000 groups; **53 s** on saturated cores. Traced, not fixed. |
+| Recovery from 180 s in 40 s | **51.1, 42.2 and 48.7 s** at `bc546368`; `023d4171` took 138.6 s |
+| Maximum checkpoint age of 8 s in those runs | **9.3, 9.1 and 10.7 s. No run held every promise.** |
+| No worse than the old core, `1088fcfc` | Two alternating pairs with a 10 s outage: recovery 14.5 and 11.9 s against 14.6 and 13.2 s. **Both missed P5 in both runs** (13.7 and 10.5 s against 13.7 and 10.2 s), and the old one missed P1 once, in the warm-up. |
+| 10 s with all defaults; a 5 s cut in 6 s; 10 s after a site's return | 8.2 s, 3.0 s and 9.8 s (**53 s** on saturated cores), all with the old core |
 
 ## Gateway
 
-It runs only from its tests and its main class. [gateway.md](gateway.md) lists its skips and the remaining steps.
+Consumers, producers, the handover and `switch` are released. The automatic switch is built, but refused by the configuration. All times are from saturated cores.
 
 | Target | Result |
 |---|---|
-| No skip for Java and librdkafka through a kill, a backlog, a lost tail and a recreation | None in one run each. **Four other histories can skip.** |
-| A pause of at most 8 s after `switch` | Up to 5.8 s; 6.6 s for 200 groups |
-| 30,000 small fetches per CPU second | **22,500** to 30,400 |
-| 800 MB per CPU second | 1,010 to 1,940 |
-| The handover, the automatic switch, 1,000 members, added latency | **Not built, or not measured** |
+| No skip for nine clients through a kill, a cut, a backlog, a failback, a lost tail and a recreation | None in one to three runs each. **Three other histories can skip**, and a fourth was seen once. |
+| A pause of at most 8 s after `switch` | 5.3 s for 32 Java members; **8.1 to 10.2 s** for librdkafka, KafkaJS and Sarama |
+| 1,000 members within 30 s | 14.6 s for librdkafka; **45 s** for Java |
+| 30,000 small fetches and 800 MB per CPU second; 2 ms added | **15,500**; 800 MB; 0.6 ms |

@@ -438,3 +438,21 @@ Only these were read by someone who did not write them:
 | `TopicReconciliationIT` loses the tests of size factors and of the guard for unread records | Their code is deleted. Only the names of the removed and added tests were compared. |
 
 The tests of adoptions were changed by the reviewer, and have no review.
+
+## The switch to the state machine, from `023d4171` to `d09af061`
+
+A model that wrote none of the core read each removed or changed assertion of the position tests, and the changes of their oracles.
+
+| Change | Verdict |
+|---|---|
+| A site that has deleted a group has no offset until a commit or a move; other sites follow at the restart | The cost of local deletions |
+| A rewind waits for its state partition; a lost lineage repeats; every rewind is reported; a reset as a member causes a refusal | Each is the stated cost of an omitted rule |
+| Two tests of independent jobs with one group ID are deleted | **They now skip.** That is the stated cost of omitting inferred conflicts. |
+| `CheckpointUpdateTest` expects 110 instead of 300 after a cleanup | **More repeats than the stated cost.** The same records are those of a deleted trial, which would skip. |
+| `DeletionSimulationTest` | Its upper bound is stricter. Its lower bound permits repeats in a conflict and at a site without offsets. |
+| `PositionSimulation` has only clean elections | **Changed after seed 574 had failed** with the rules for one replica. That setting is selectable, and the repeat is an expected failure. |
+| Two takeover tests restore the state partition's leader, and then expect the position | **Weaker**, unless the state partition is on the brokers of its offsets partition |
+| The simulated `failover` accepts `subscription_unknown` | Its groups are undeclared. `DeclaredSubscriptionTest` runs without that. |
+| Over 15 expected failures became assertions | Stricter |
+
+**Not reviewed:** later changes of those tests, the new oracle of `SurvivorSimulation`, and the changes of the gateway's tests, one of which stops two test consumers differently after they had each lacked a record.
