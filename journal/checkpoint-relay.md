@@ -32,4 +32,4 @@ A regained offset is not refreshed. It would otherwise never expire, because the
 ## Limits
 
 - With two unreachable sites, neither is relayed. That matters from four sites on.
-- Two former limits are [fixed](bug-last-version-not-relayed.md): a version from the last 3 s, and peers that connect at different times.
+- Two former limits are [fixed](bugs/last-version-not-relayed.md): a version from the last 3 s, and peers that connect at different times.

@@ -251,7 +251,7 @@ These had 100 faults each, on saturated machines. P2, P3, P4, P6 and P7 held. Th
 P1 to P4, P6 and P7 held in three runs of the [light load](../docs/testbed.md#chaos), each with 20 faults, one of every kind, and ten [consumer moves](../docs/testbed.md#consumer-moves).
 **Two runs violated P5's bound on age.** Every position arrived, and no consumer repeated more than its due checkpoint allows.
 Each run had 8 of 32 AMD EPYC vCPUs, fewer than the load needs at its peaks.
-The build was an early version of [the origin's confirmation of copy ends](bug-position-waits-below-copy-end.md), with trace logging.
+The build was an early version of [the origin's confirmation of copy ends](bugs/position-waits-below-copy-end.md), with trace logging.
 
     bin/sitemirror chaos --seed N --keep-going \
       --rate 6 --record-size 25000 --partitions 6 --groups 30 --broker-property offsets.topic.num.partitions=4

@@ -55,13 +55,13 @@ These seeds of 100,000 had not been traced. Each was run again on that commit, w
 
 | Oracle | Seed | Cause | State |
 |---|---|---|---|
-| `NO_SKIP_AT_LATEST` | 75540 | A subscription was compacted unread, and a similar topic appeared | [Fixed](bug-compacted-subscription-misses-new-topic.md) |
-| | 72902 | The group's site went dark 0.3 s after its first commit, which had reached only one site. That was cut off 2.3 s later. | [Open](bug-ambiguous-histories.md) |
-| `REWIND_KEPT` | 89919 | A member started without an offset, and inherited a rewind that it never fetched | [Fixed](bug-rewind-under-member-without-offset.md) |
-| | 69002, 17054 | A forward reset within 7 s of a commit without a leader epoch counted as an advance | [Fixed](bug-forward-correction-of-assign-group.md) |
-| | 60018 | The rewind was exported 0.4 s late, because a takeover waited for its state partition | [Open](bug-rewind-waits-for-state-partition.md) |
-| | 14023 | A rewind arrived between the start and the first commit of an `assign()` consumer. It was raised to the offset at which that had started, so the oracle's exemption for unread translations did not apply. | [Unavoidable](bug-ambiguous-histories.md) |
-| `FAILOVER_SUCCESS` | 47444 | A run with a stale leader epoch outlasted a later, exact one | [Fixed](bug-inexact-run-hidden-by-earlier-commit.md), except for 8 s |
+| `NO_SKIP_AT_LATEST` | 75540 | A subscription was compacted unread, and a similar topic appeared | [Fixed](bugs/compacted-subscription-misses-new-topic.md) |
+| | 72902 | The group's site went dark 0.3 s after its first commit, which had reached only one site. That was cut off 2.3 s later. | [Open](bugs/ambiguous-histories.md) |
+| `REWIND_KEPT` | 89919 | A member started without an offset, and inherited a rewind that it never fetched | [Fixed](bugs/rewind-under-member-without-offset.md) |
+| | 69002, 17054 | A forward reset within 7 s of a commit without a leader epoch counted as an advance | [Fixed](bugs/forward-correction-of-assign-group.md) |
+| | 60018 | The rewind was exported 0.4 s late, because a takeover waited for its state partition | [Open](bugs/rewind-waits-for-state-partition.md) |
+| | 14023 | A rewind arrived between the start and the first commit of an `assign()` consumer. It was raised to the offset at which that had started, so the oracle's exemption for unread translations did not apply. | [Unavoidable](bugs/ambiguous-histories.md) |
+| `FAILOVER_SUCCESS` | 47444 | A run with a stale leader epoch outlasted a later, exact one | [Fixed](bugs/inexact-run-hidden-by-earlier-commit.md), except for 8 s |
 | | 80610, 44775 | A client started at `latest` and never committed in a partition, so its seed is the log start. It gets records that are older than the group, and skips none. | Documented, with `groups.latest`. No worker can see such a start. |
 
 The other three false successes follow the lost rewinds 89919, 69002 and 17054. No oracle was changed.
@@ -71,10 +71,10 @@ The histories were not run on `fb9c3faa`, where the seeds differ.
 
 | Earlier seed | Commit | Cause | State |
 |---|---|---|---|
-| 17675 | `fb9c3faa` | A lost wake-up held a commit, and with it its shard's age | [Fixed](bug-commit-conversion-never-resumes.md) |
-| 13171 | `fb9c3faa` | An origin exported its peers' versions of one run in turn | [Fixed](bug-start-id-oscillates.md) |
-| 35462 | `fb9c3faa` | A takeover lost the unclamped value of a site's own checkpoint | [Fixed](bug-takeover-in-refill-lowers-position.md) |
-| 4973 | `fe3c3ba0^` | A returned override was taken for a lost rewind | Fixed in `fe3c3ba0`, and [open after a restart](bug-lost-site-state.md) |
+| 17675 | `fb9c3faa` | A lost wake-up held a commit, and with it its shard's age | [Fixed](bugs/commit-conversion-never-resumes.md) |
+| 13171 | `fb9c3faa` | An origin exported its peers' versions of one run in turn | [Fixed](bugs/start-id-oscillates.md) |
+| 35462 | `fb9c3faa` | A takeover lost the unclamped value of a site's own checkpoint | [Fixed](bugs/takeover-in-refill-lowers-position.md) |
+| 4973 | `fe3c3ba0^` | A returned override was taken for a lost rewind | Fixed in `fe3c3ba0`, and [open after a restart](bugs/lost-site-state.md) |
 
 ## 100,000 seeds of positions at `060f4400`
 
@@ -104,11 +104,11 @@ All skips, lost rewinds and false successes were traced, except 72902, which is 
 
 | Oracle | Seed | Cause | State |
 |---|---|---|---|
-| `NO_SKIP_AT_LATEST` | 72902 | As at `238b0221` | [Open](bug-ambiguous-histories.md) |
-| `REWIND_KEPT` and `FAILOVER_SUCCESS` | 78768, 27034, 69880 | A reset arrived between the start and the first commit of an `assign()` consumer, as in 14023. It did not lower the offset at which that had started, so the oracle's exemption did not apply. | [Unavoidable](bug-ambiguous-histories.md) |
+| `NO_SKIP_AT_LATEST` | 72902 | As at `238b0221` | [Open](bugs/ambiguous-histories.md) |
+| `REWIND_KEPT` and `FAILOVER_SUCCESS` | 78768, 27034, 69880 | A reset arrived between the start and the first commit of an `assign()` consumer, as in 14023. It did not lower the offset at which that had started, so the oracle's exemption did not apply. | [Unavoidable](bugs/ambiguous-histories.md) |
 | `REWIND_KEPT` | 65876 | A site was reset while another site's lower rewind was pending there. A site keeps its offset for 7 s after a commit, so the lower one arrived 2 s after the oracle's limit. | Late, not lost. That rule is documented, and unchanged since `91d0dc26`. |
-| `FAILOVER_SUCCESS` | 35971, 41360, 43237, 93403 | A member joined between an expiry and the next translation. Its run lacked an old rewind, and was repeated. | A regression of `863a4358`, [open](bug-join-after-expiry-repeats-run.md); its fix `84a5030c` was undone |
-| | 41670 | A copy was deleted at the instant of the group's first commit, so the group got a seed at the log start | [Listed](bug-unread-commits-lost-with-topic.md); a scripted history loses that commit on `91d0dc26` too |
+| `FAILOVER_SUCCESS` | 35971, 41360, 43237, 93403 | A member joined between an expiry and the next translation. Its run lacked an old rewind, and was repeated. | A regression of `863a4358`, [open](bugs/join-after-expiry-repeats-run.md); its fix `84a5030c` was undone |
+| | 41670 | A copy was deleted at the instant of the group's first commit, so the group got a seed at the log start | [Listed](bugs/unread-commits-lost-with-topic.md); a scripted history loses that commit on `91d0dc26` too |
 
 The seeds that were run on `91d0dc26` have other histories there, so only scripted tests compare the two commits. The one for an `assign()` consumer that commits over a rewind has the same result on both.
 

@@ -79,7 +79,7 @@ shows that the first two can fail, and the third failed on an intermediate commi
 
 At e3f71b0, 24 of seeds 0 to 2,999 failed. The build first tolerated these kinds in 1 or 2% of its seeds, which could hide a new
 violation. It now lists the violations of its 1,000 seeds exactly. In 111, a position deliberately stays below the end of a stalled copy after an election at its origin, because that end may be in a lost tail.
-Seed 475 is [fixed](bug-age-behind-pending-rewind.md). The former seeds 191 (a stale leader epoch) and 510 (a state partition's failover) have scripted tests. `PositionSimulationTest.main` exempts none.
+Seed 475 is [fixed](bugs/age-behind-pending-rewind.md). The former seeds 191 (a stale leader epoch) and 510 (a state partition's failover) have scripted tests. `PositionSimulationTest.main` exempts none.
 
 | Seeds | Miss |
 |---|---|
@@ -138,18 +138,18 @@ It ran on 644167b3 before that was rebased.
 |---|---|---|---|
 | `NO_SKIP` | 0 | 0 | |
 | `NO_SKIP_AT_LATEST` | 6 | 0 | Seed 60009 of the first run is open: the pattern was compacted before any worker read it |
-| `REWIND_KEPT` | 3 | 2 | 30259 is [a lost state](bug-lost-site-state.md). In 93401, a takeover waits for a broker's failover, and the rewind is 0.5 s late. 85594 and 88336 of the first run are [ambiguous](bug-ambiguous-histories.md). |
-| `FAILOVER_SUCCESS` | 15 | 3 | [Fixed since](bug-existing-origin-seeds-local-group.md) |
+| `REWIND_KEPT` | 3 | 2 | 30259 is [a lost state](bugs/lost-site-state.md). In 93401, a takeover waits for a broker's failover, and the rewind is 0.5 s late. 85594 and 88336 of the first run are [ambiguous](bugs/ambiguous-histories.md). |
+| `FAILOVER_SUCCESS` | 15 | 3 | [Fixed since](bugs/existing-origin-seeds-local-group.md) |
 | `WITHIN_LOG` | 1 | 2 | A copy is deleted and recreated during one translation, which is corrected within 0.7 s (13410, 16530). No fix was attempted. |
 | `NO_FALSE_CONFLICT` | 50 | 1 | A reset of a translation whose source a lost state could not confirm (75196) |
-| `MEMBERS_KEEP_OFFSETS` | 10 | 10 | The five that were examined have [a coordinator's failover near a takeover](bug-live-member-replaced.md) |
+| `MEMBERS_KEEP_OFFSETS` | 10 | 10 | The five that were examined have [a coordinator's failover near a takeover](bugs/live-member-replaced.md) |
 | `STATE_ISOLATION`, `BROKER_ISOLATION` | 404, 9 | 38, 4 | Not traced; rewinds and seeds still wait for the state |
 | `BOUNDED_REPEATS` | 31 | 58 | Of 14, nine have a client that keeps its first epoch, two are held before records that retention deleted unread, one lost its lineage with the state, and two are unexplained |
 | `REPORTED_AGE`, `REPORTED_STATE` | 43, 14 | 88, 15 | Not traced; see seeds 111 and 475 above |
 | `FAILOVER_COMPLETES` | 61 | 46 | Not traced |
 | Any | 595 | 201 | |
 
-At f6d348f1, 189 seeds failed. In the table's order: 0, 1, 2, 0, 2, 1, 11, 31 and 2, 58, 87 and 14, 43. The missing seed is [fixed since](bug-reset-forgets-subscription.md).
+At f6d348f1, 189 seeds failed. In the table's order: 0, 1, 2, 0, 2, 1, 11, 31 and 2, 58, 87 and 14, 43. The missing seed is [fixed since](bugs/reset-forgets-subscription.md).
 
 The other exemptions were removed one at a time, for 1,000 seeds. These failed in addition:
 
@@ -171,11 +171,11 @@ Those with 0 stay, because their bugs are open or their result is documented.
 
 | Oracle | Causes |
 |---|---|
-| `REWIND_KEPT`, 2 | [A lost state](bug-lost-site-state.md); [a takeover without a state partition](bug-rewind-waits-for-state-partition.md) |
-| `MEMBERS_KEEP_OFFSETS`, 11 | [A coordinator's failover](bug-live-member-replaced.md) |
-| `BOUNDED_REPEATS`, 62, and `REPORTED_AGE`, 91 | Mostly [stale leader epochs](bug-stale-epoch-after-restart.md), [stalled copies](bug-age-of-position-below-stalled-copy-end.md) and gaps after retention. In nine, the oracle was wrong: it demanded a skip after a second move between sites that had both deleted the records. Others are [takeovers](bug-rare-position-histories.md), or starts at `latest` on a raised seed. |
-| `FAILOVER_COMPLETES`, 26 | 13 [conflicts](bug-ambiguous-histories.md), 7 [patterns that had not seen an origin](bug-exact-move-refused.md), 6 [markers](bug-markers-after-replay-at-origin.md) |
-| `STATE_ISOLATION`, 32 | 29 [waited for the store](bug-rewind-waits-for-state-partition.md); 3 were not traced |
+| `REWIND_KEPT`, 2 | [A lost state](bugs/lost-site-state.md); [a takeover without a state partition](bugs/rewind-waits-for-state-partition.md) |
+| `MEMBERS_KEEP_OFFSETS`, 11 | [A coordinator's failover](bugs/live-member-replaced.md) |
+| `BOUNDED_REPEATS`, 62, and `REPORTED_AGE`, 91 | Mostly [stale leader epochs](bugs/stale-epoch-after-restart.md), [stalled copies](bugs/age-of-position-below-stalled-copy-end.md) and gaps after retention. In nine, the oracle was wrong: it demanded a skip after a second move between sites that had both deleted the records. Others are [takeovers](bugs/rare-position-histories.md), or starts at `latest` on a raised seed. |
+| `FAILOVER_COMPLETES`, 26 | 13 [conflicts](bugs/ambiguous-histories.md), 7 [patterns that had not seen an origin](bugs/exact-move-refused.md), 6 [markers](bugs/markers-after-replay-at-origin.md) |
+| `STATE_ISOLATION`, 32 | 29 [waited for the store](bugs/rewind-waits-for-state-partition.md); 3 were not traced |
 
 These exemptions were then removed or narrowed. That exposed a false rewind of members, and a replay that returned to its start after a state loss.
 
@@ -185,7 +185,7 @@ These exemptions were then removed or narrowed. That exposed a false rewind of m
 - Translations are due 5 s after the last member has left, instead of 10 s.
 - The age is judged directly after a takeover, and with any problem but a conflict.
 
-With these oracles, 14 of 8,000 seeds failed at 6a16616e. One is [a false success](bug-untraced-wrong-reports.md). A missing seed (3918) was not traced to its cause. The next section has seed 1685.
+With these oracles, 14 of 8,000 seeds failed at 6a16616e. One is [a false success](bugs/untraced-wrong-reports.md). A missing seed (3918) was not traced to its cause. The next section has seed 1685.
 
 ## Four failures of de5c64aa
 
@@ -194,10 +194,10 @@ Four of the new failures were traced with each shard's phase, checkpoints and ki
 
 | Seed | History | Cause |
 |---|---|---|
-| 3073 | The source's shard changes its owner at 23.7 s, 0.3 s after a broker of its state partition has failed. It loads at 32.5 s, and the translation follows within 0.5 s. | Known: [a takeover without a state partition](bug-rewind-waits-for-state-partition.md) |
+| 3073 | The source's shard changes its owner at 23.7 s, 0.3 s after a broker of its state partition has failed. It loads at 32.5 s, and the translation follows within 0.5 s. | Known: [a takeover without a state partition](bugs/rewind-waits-for-state-partition.md) |
 | 4686 | The same at the target, whose shard loads from 27.1 to 31.0 s | The same. `OpenTakeoverBugsTest` now has the target's case too, with the same result at 081120ec. |
-| 4793 | The origin elects a leader while the target is dark, and is cut off when that returns. The position is `UNVALIDATED`, one record below the copy's end, until the link returns. | Known: [a stalled copy of an unreachable origin](bug-position-waits-below-copy-end.md) |
-| 1685 | An idle member's commit has no leader epoch, and its subscription is compacted unread | New, but also present at 081120ec: [an unreported rewind](bug-idle-commit-becomes-reset.md) |
+| 4793 | The origin elects a leader while the target is dark, and is cut off when that returns. The position is `UNVALIDATED`, one record below the copy's end, until the link returns. | Known: [a stalled copy of an unreachable origin](bugs/position-waits-below-copy-end.md) |
+| 1685 | An idle member's commit has no leader epoch, and its subscription is compacted unread | New, but also present at 081120ec: [an unreported rewind](bugs/idle-commit-becomes-reset.md) |
 
 A change to the workers changes the seeds' histories, so a newly failing seed does not show a regression. Whether the failure rate changed was not established.
 
@@ -244,9 +244,9 @@ The seeds that violated `FALSE_REWIND_REPORTED` or `REPORTED_STATE` were classif
 
 | Cause | State |
 |---|---|
-| A client keeps its first leader epoch, and its commits convert inexactly or not at all. This is the commonest. | See [stale leader epochs](bug-stale-epoch-after-restart.md) |
-| An idle member's compacted commit | [Reported](bug-idle-commit-becomes-reset.md) |
-| The report ended before the replay | [Fixed](bug-ambiguous-histories.md) |
+| A client keeps its first leader epoch, and its commits convert inexactly or not at all. This is the commonest. | See [stale leader epochs](bugs/stale-epoch-after-restart.md) |
+| An idle member's compacted commit | [Reported](bugs/idle-commit-becomes-reset.md) |
+| The report ended before the replay | [Fixed](bugs/ambiguous-histories.md) |
 
 Further exemptions were then removed.
 

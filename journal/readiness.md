@@ -27,7 +27,7 @@ Only the last was built.
   evicted worker's copies. A status from before the current assignment no longer counts as ready.
 - A dark site used to keep `/ready` at 503 unless the caller named it. It is now left out after the same 30 s. A cut link looks the same, so a site that returns
   without its link becomes ready with old positions. That has the consequences of an unplanned move; never becoming ready would keep the last running site idle.
-- Those two exclusions were later [made opt-in](bug-ready-with-stalled-partitions.md) for stalled partitions and for a site that reaches no other.
+- Those two exclusions were later [made opt-in](bugs/ready-with-stalled-partitions.md) for stalled partitions and for a site that reaches no other.
 
 ## Measurements
 

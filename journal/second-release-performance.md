@@ -43,8 +43,8 @@ With the defaults, the outage lasts 120 s, Harbor keeps one worker, and all grou
 | Largest worker RSS, GB | 1.7 | 2.6 |
 
 Seeds 931 and 1232 did not sustain the load, and 931 violated P1. Every other promise held.
-Ages include [the delay of the checker's own fetches](bug-backlog-starves-checkpoints.md), which can be several seconds.
-[The journal](bug-slow-transactions-multiply-age.md) has the traces and the other runs.
+Ages include [the delay of the checker's own fetches](bugs/backlog-starves-checkpoints.md), which can be several seconds.
+[The journal](bugs/slow-transactions-multiply-age.md) has the traces and the other runs.
 
 ### An outage of 30 minutes
 

@@ -23,7 +23,7 @@ The state of the targets since `023d4171`. Bold results miss their target. A fig
 | A copy deletes no record that its origin may hold | Holds with the Delete ACL, **except if a change of `cleanup.policy` takes over 27 s to arrive**; `verify` then fails. **Not guaranteed without that ACL.** |
 | A copy is no more readable than its origin | **Not for the records of the cycle before the origin notices a restriction** |
 | Missed tombstones are repaired | **Not in three cases**, which are reported |
-| A partly written configuration file exports nothing more | Holds for every prefix of the file in effect. [Two cases](bug-start-on-truncated-config.md) equal a complete file. |
+| A partly written configuration file exports nothing more | Holds for every prefix of the file in effect. [Two cases](bugs/start-on-truncated-config.md) equal a complete file. |
 
 ## Survivors
 

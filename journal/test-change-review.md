@@ -233,7 +233,7 @@ The former versions of eight changed classes were also run against the newer wor
 
 | Change | What can now pass | State |
 |---|---|---|
-| `fbbdec3` exempts seed 111 from `REPORTED_AGE`. | Too low an age in that seed | A [regression](bug-unseen-lost-tail.md) of `c3195b6`, as are seeds 1385 and 3181, but not 2643 and 3454. It is a known issue, and the exemption is exact. |
+| `fbbdec3` exempts seed 111 from `REPORTED_AGE`. | Too low an age in that seed | A [regression](bugs/unseen-lost-tail.md) of `c3195b6`, as are seeds 1385 and 3181, but not 2643 and 3454. It is a known issue, and the exemption is exact. |
 | `590467b`: what remains of the lower bound, which `114f352` extends to seeds | A site that holds passed records may be before or after them. | Accepted. With the fix disabled, the former oracle passes its 1,000 seeds, and four cases of `RaisedStartTest` fail. |
 | `5668500`: `ReserveSumTest` no longer adds six starting workers that are not seeds. | That sum still exceeds the budget. | Accepted: `RemoteSiteDiscoveryTest` shows that they do not dial. No test combines starting and evicted workers. |
 | `1781b3e`: `ConnectionRangeTest` assumes a limit of 100. | About 220 connections to a single broker with limits from 2,200 | Accepted: that is documented, and `RefusedConnectionIT` checks other clients at a real broker. |
@@ -343,7 +343,7 @@ Reverts of `51c73bc`, `1b503a6`, `9071f6f`, `b1e467a`, `0cc7600` and `4016496` d
 | `45270bc` judged a commit's leader epoch again, and so skipped records after a prompt unclean election, in 2 of 12 simulated timings. | Undone in `13378fa`; all 12 pass. |
 | Three rows were removed although a part of each bug remained: a lost tail without verdicts, an outage of both sync topics, and the limits of the search in evicted segments. | Listed again, with expected failures |
 | Three bugs were listed as unavoidable. The limit on an outage's seeds is a cost, `__transaction_state` names a transaction's partitions, and a copy's records show whether a restored origin has reused an epoch. | Open bugs again |
-| Seven other rows became unavoidable: a cleanup after an idle move, whose fix `fc23b96` undid, emptied remote topics, long idle timeouts, commits lost with their topic, and three [ambiguous histories](bug-ambiguous-histories.md). | Accepted: each has a twin. |
+| Seven other rows became unavoidable: a cleanup after an idle move, whose fix `fc23b96` undid, emptied remote topics, long idle timeouts, commits lost with their topic, and three [ambiguous histories](bugs/ambiguous-histories.md). | Accepted: each has a twin. |
 | "A deletion changes no other site's offset" has an exception since `92d93af`, for a part of a subscribed topic. | Accepted: by its journal entry, `a6ff76c` also replayed such a partition. |
 | A rollback without `prepare-rollback` still copies records again, and has no row. | The documented procedure has that step, and says so. |
 
@@ -394,7 +394,7 @@ f334350, c06e8c1, f148efa, fe26b2c
 | `81e7ca6` attributed the misses of P5 to saturated machines, which the promise excludes. Its runs do not show that only those miss it. | The full load is named again. |
 | A member that stopped an hour before the others is not judged, so `failover` can exit with 0 before a skip. | Accepted as unavoidable: a rolling deployment is its twin, and before `9ab6c17` no earlier member was judged. Its test asserts `ready` for that twin. |
 | The guarantee for unclean elections at a target now excepts a deletion that hides them. | Accepted: that was an open bug already, and still is. |
-| A skip in a reused leader epoch had a row, but no test. Repeats since `4f9db2a` had neither. | [Both are listed and tested](bug-raised-start-in-replacement.md). |
+| A skip in a reused leader epoch had a row, but no test. Repeats since `4f9db2a` had neither. | [Both are listed and tested](bugs/raised-start-in-replacement.md). |
 | Every other open row names a test with an expected failure. A row with several triggers often has one for only some of them. | The skips at a cut-off third site, in a reused epoch after a takeover, and at an origin that read its own lost tail have arguments, but no attempt. |
 
 ## Structure

@@ -1,0 +1,11 @@
+# Worker failures in a row make checkpoints older than 10 s
+
+Open; no fix was attempted. Found by `chaos` with 100 faults on a saturated machine: 10.9 to 25.7 s.
+
+Some of those had [another cause](position-waits-below-copy-end.md). With that fixed, seed 32 still reached 12.9 s: a worker was paused at each of two sites, and all of the target's were then killed.
+
+Each owner of a position shard claims it, loads its state, subscribes and commits. If it fails before that commit, its successor starts again, so the delays add up.
+A standby that has loaded the state would shorten each takeover. It would not bound their sum: a successor must fence its predecessor before it commits,
+and can fail between the two. While a site has no worker, nothing can import.
+
+`OpenCheckpointAgeBugsTest` kills each owner as soon as it has loaded its shards.

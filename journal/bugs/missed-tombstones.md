@@ -1,0 +1,50 @@
+# A tombstone that expired before it was copied left its key in the copy
+
+First reported, and later repaired. **Found by** reading the documents.
+
+**Symptom.** After a lag above `delete.retention.ms`, a deleted key stayed in the copy without an incident.
+
+**Cause.** Kafka's cleaner ignores readers, and the gap that it leaves looks like that of a superseded value.
+
+**Detection.** The cleaner keeps a tombstone for `delete.retention.ms` after it has removed the key's values. `MissedTombstoneDetector` therefore suspects a gap
+unless one of three times is more recent than that: the copy's creation, the time at which this owner last had everything, or the timestamp of the record before the gap.
+The last one needs no stored state, so it survives a takeover.
+
+| Rejected by reasoning | Why |
+|---|---|
+| The stored lag of the shard | One paused topic would raise the incident for all compacted topics of its worker. |
+| Only the record's timestamp | Every takeover during the first copy of an old topic would raise it. So the catalog stores the creation time. |
+
+**Repair.** At such a gap the partition pauses. `KeyScan` reads the origin's keys and then the copy, and `PendingTombstones` adds a tombstone for each key that only the copy has.
+Each removed tombstone has left a free origin offset, so the inferred ones take those. Headers still increase, and takeovers, offset maps and translations need no special case.
+
+| Rejected by reasoning | Why |
+|---|---|
+| Tombstones from `verify`, or from another producer | They race with a new value of the key, and are not a default. |
+| Blocking the partition | Most old gaps hold only superseded values. |
+| Raising the origin's `delete.retention.ms` | Workers do not alter origins, and the cleaner stamps a tombstone's deadline once. |
+| Key digests instead of the records | Less traffic, but a second protocol in the sink for a rare event. |
+
+Three details are needed:
+
+- The origin's remaining tombstones can expire during the catch-up, so the scan remembers them with their offsets.
+- A free offset can hold a marker, which the origin would take for another history. An inferred tombstone is therefore never sent as the last record to validate.
+- A free offset can lie beyond the end of the previous record's leader epoch, so a tombstone takes the epoch of the entry after the gap.
+
+Wrong guess: duplicates after a takeover in the first test run came from the test's in-memory offset syncs, which resumed at a stale position. The test now uses the production ones.
+
+**Test.** `MissedTombstoneTest`
+
+**Cost and limits.** A scan transfers the whole partition, and also runs for a gap of superseded values or markers, and after a takeover for backdated records.
+The gap is missed if the lag is below 10 s. [docs/retention.md](../../docs/retention.md#missed-tombstones) lists the keys that stay.
+
+**Keys that the first repair left.**
+
+| Case | Change |
+|---|---|
+| The value was adopted, or precedes a lost tail | `CopyLayout`, which the trimmer already had, says whether it belongs to the origin's current history |
+| The origin has stopped compacting | The catalog stores when. A gap after an earlier record is still suspected. |
+| The key hashes exceed the budget | The scan is repeated for up to 16 shares of the keys. Blocking instead would stop a large transactional changelog at each takeover with backdated records. |
+
+The others cannot be decided or refused. A value of a lost tail or a former topic was never the current topic's, so no tombstone of it was missed, and the copy may hold its only record.
+A `delete.retention.ms` below 10 s, or below the time of one read, also hides tombstones from the origin's own consumers. Pausing the partition would not remove the stale key, which is already in the copy.
