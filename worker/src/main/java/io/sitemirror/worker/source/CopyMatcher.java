@@ -340,7 +340,6 @@ final class CopyMatcher {
         if (next != null && next.coordinates().leaderEpoch() < position.leaderEpoch()) {
             return false;
         }
-        // The scan can be ahead of the map whose IDs are compared.
         if (position.offset() == lastRecord.offset() + 1
                 || (map.getSegmentEnd(index).offset() >= position.offset() && lineage.hasPosition(index, end))) {
             return true;

@@ -63,7 +63,7 @@ final class CopyReader implements LogCursor, LogListener {
     private final Cancellable watch;
     private CopyStates.@Nullable State state;
 
-    /** The state that {@link #matcher} examines. */
+    /** The state that {@link #matcher} examines. Its scans end with that map, because later records need other probes. */
     private CopyStates.@Nullable State matchedState;
 
     private @Nullable CopyMatcher matcher;
@@ -166,7 +166,7 @@ final class CopyReader implements LogCursor, LogListener {
         if (!found && matchedState != null && !hasSameSegments(matchedState.map(), newState.map())) {
             restartSearch();
         }
-        if (scan != null && !scan.updateMap(newState.map())) {
+        if (scan != null && found && !scan.updateMap(newState.map())) {
             restartSearch();
         } else if (scan != null) {
             continueScan();
@@ -252,7 +252,12 @@ final class CopyReader implements LogCursor, LogListener {
         } else if (request.follow() ? current.hasUnservedRecords() : !awaitsAppends(requireNonNull(matchedState))) {
             endStream(current.hasUnservedRecords());
         } else {
+            CopyStates.State latest = requireNonNull(state);
+            boolean outdated = !latest.equals(matchedState);
             restartSearch();
+            if (outdated) {
+                onState(latest);
+            }
         }
     }
 
@@ -310,9 +315,7 @@ final class CopyReader implements LogCursor, LogListener {
             startNextProbe();
             return;
         }
-        if (current.getStatus() == CopyScan.Status.LOCATING
-                && (!atEnd
-                        || (!request.follow() && awaitsAppends(requireNonNull(state)) && current.isInLastSegment()))) {
+        if (current.getStatus() == CopyScan.Status.LOCATING && !atEnd) {
             return;
         }
         CopyMatcher.Answer answer = requireNonNull(matcher).judgeFinding(requireNonNull(probe), current.getFinding());
@@ -322,6 +325,7 @@ final class CopyReader implements LogCursor, LogListener {
         }
         found = true;
         paused = true;
+        current.updateMap(requireNonNull(state).map());
         current.startServing(answer.start().getBlockStart(request.position()), answer.holePolicy());
         openCursor(current.getNextCopyOffset());
         listener.onCopyFound(answer.start());

@@ -18,10 +18,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import org.apache.kafka.common.header.Header;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The oracle of one partition. Each committed record has a number and a parent, which is the record that preceded it at
@@ -36,6 +38,8 @@ final class OriginHistoryModel {
     private record Committed(int parent, OriginHeader coordinates, int key) {}
 
     private record Snapshot(int leaderEpoch, long historiesEndOffset) {}
+
+    private record FormerLeader(SimulatedLog.Replica log, List<Integer> history, Map<Long, Snapshot> stableOffsets) {}
 
     private static final class Copy {
         final List<Integer> numbers = new ArrayList<>();
@@ -70,6 +74,9 @@ final class OriginHistoryModel {
     private final Map<String, Copy> copiesBySite = new HashMap<>();
     private final ThreeSiteFixture sites;
     private final int partition;
+
+    /** The broker that the last unclean election has replaced. */
+    private @Nullable FormerLeader formerLeader;
 
     OriginHistoryModel(ThreeSiteFixture sites, int partition) {
         this.sites = sites;
@@ -162,6 +169,7 @@ final class OriginHistoryModel {
     void loseTail(long offset, boolean restore) {
         SimulatedLog log = getOriginLog();
         long endOffset = stableOffsets.ceilingKey(Math.max(offset, log.getStartOffset()));
+        formerLeader = restore ? null : copyLeader();
         if (restore) {
             Snapshot snapshot = stableOffsets.get(endOffset);
             log.restoreSnapshot(endOffset, snapshot.leaderEpoch() + 1);
@@ -170,6 +178,22 @@ final class OriginHistoryModel {
             log.truncate(endOffset);
         }
         endHistoryAt(endOffset);
+    }
+
+    /** Reverts the last unclean election by another one, which brings its lost tail back. */
+    void electFormerLeader() {
+        FormerLeader elected = Objects.requireNonNull(formerLeader);
+        formerLeader = copyLeader();
+        getOriginLog().electReplica(elected.log());
+        getOriginLog().compact(record -> compactedNumbers.contains(getNumber(record)));
+        history.clear();
+        history.addAll(elected.history());
+        stableOffsets.clear();
+        stableOffsets.putAll(elected.stableOffsets());
+    }
+
+    private FormerLeader copyLeader() {
+        return new FormerLeader(getOriginLog().copyReplica(), List.copyOf(history), Map.copyOf(stableOffsets));
     }
 
     void loseTailWithoutNewEpoch(long endOffset) {

@@ -228,6 +228,37 @@ class PeerCopyTest {
                 .anyMatch(cause -> cause.startsWith("The origin lost offsets 5 to 5."));
     }
 
+    /** East has queued the tail, which is in the leader epoch of the common records, when Harbor asks it. */
+    @Test
+    void getsNoTailTwiceThatThePeerAppendsWhileItAnswers() {
+        sites.isolate(sites.east);
+        partition.appendRecords(3);
+        sites.advanceMillis(5_000);
+        partition.loseTail(5, false);
+        partition.appendRecords(1);
+        sites.advanceMillis(10_000);
+        sites.isolate(sites.harbor);
+        sites.heal(sites.north, sites.east);
+        sites.advanceMillis(10_000);
+        sites.isolate(sites.north);
+        sites.heal(sites.east, sites.harbor);
+        sites.north.restartWorker(0, partition::electFormerLeader);
+        partition.appendRecords(1);
+        sites.north.assignShards(0);
+        sites.advanceMillis(10_000);
+
+        sites.east.getLog(0).setHealth(SimulatedLog.Health.BELOW_MIN_ISR);
+        sites.heal(sites.north, sites.east);
+        sites.advanceMillis(500);
+        sites.heal(sites.north, sites.harbor);
+        sites.advanceMillis(1_000);
+        sites.east.getLog(0).setHealth(SimulatedLog.Health.WRITABLE);
+        sites.advanceMillis(15_000);
+
+        assertThat(partition.getCopiedNumbers(sites.east)).endsWith(4, 8, 5, 6, 7, 9);
+        assertHarborHas(10);
+    }
+
     /** East appends its queued records while it answers, and Harbor has passed markers at their offsets. */
     @ParameterizedTest
     @ValueSource(ints = {0, 100})

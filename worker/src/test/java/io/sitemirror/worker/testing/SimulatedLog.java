@@ -47,6 +47,19 @@ public final class SimulatedLog {
 
     private record Entry(LogBatch batch, int nextSequence, long timestamp) {}
 
+    /** The log of a broker that has stopped. */
+    public static final class Replica {
+        private final List<Entry> entries;
+        private final Map<Integer, Long> epochStarts;
+        private final long endOffset;
+
+        private Replica(SimulatedLog log) {
+            entries = List.copyOf(log.entries);
+            epochStarts = Map.copyOf(log.epochStarts);
+            endOffset = log.endOffset;
+        }
+    }
+
     private static final class ProducerEntry {
         final ArrayDeque<Entry> recentBatches = new ArrayDeque<>();
         short epoch;
@@ -274,6 +287,22 @@ public final class SimulatedLog {
         producers.clear();
         entries.forEach(this::updateProducerState);
         notifyWaiters();
+    }
+
+    public Replica copyReplica() {
+        return new Replica(this);
+    }
+
+    /** Replaces the log by {@code replica} in a new leader epoch, as an unclean election does. */
+    public void electReplica(Replica replica) {
+        int leaderEpoch = getLeaderEpoch();
+        entries.clear();
+        entries.addAll(replica.entries);
+        epochStarts.clear();
+        epochStarts.putAll(replica.epochStarts);
+        endOffset = replica.endOffset;
+        epochStarts.put(leaderEpoch, endOffset);
+        truncate(endOffset);
     }
 
     /** Like {@link #truncate}, but reuses the leader epoch, as a cluster that is restored from a snapshot can. */
