@@ -19,6 +19,7 @@ import io.sitemirror.worker.runtime.PartitionFaultException;
 import io.sitemirror.worker.sink.divergence.AdoptionProbe;
 import io.sitemirror.worker.sink.divergence.Divergence;
 import io.sitemirror.worker.sink.divergence.DivergenceResolver;
+import io.sitemirror.worker.sink.divergence.HeldRecordScan;
 import io.sitemirror.worker.sink.divergence.SearchScope;
 import io.sitemirror.worker.sink.fence.CopyTailSummary;
 import io.sitemirror.worker.sink.fence.FenceScan;
@@ -71,6 +72,8 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
         BUSY,
         /** Waiting for the {@link DivergenceResolver}. */
         SEARCHING,
+        /** Waiting for the {@link HeldRecordScan}. */
+        SCANNING,
         /** Waiting for the {@link AdoptionProbe}. */
         PROBING,
         /** Waiting until a backoff has elapsed and the partition is writable. */
@@ -574,8 +577,9 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
     }
 
     private void continueIfIdle() {
-        if (state == State.SEARCHING
-                && (findDivergenceToResolve() == null || getOpenCopy().log().needsVerification())) {
+        if ((state == State.SEARCHING || state == State.SCANNING)
+                && ((state == State.SEARCHING && findDivergenceToResolve() == null)
+                        || getOpenCopy().log().needsVerification())) {
             operation.cancel();
             state = State.IDLE;
         }
@@ -604,6 +608,11 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
             state = State.SCHEDULED;
             appendScheduler.scheduleAppend(
                     boundary.guardTask(this::appendBatch), appender.getLeaderId(), queue.getSize());
+        } else if (queue.needsHeldRecordScan(current.recorder())) {
+            state = State.SCANNING;
+            HeldRecordScan scan = queue.createHeldRecordScan(createSearchScope(), this::continueCopying);
+            operation = scan;
+            scan.start();
         } else if (upstreams.isHoldingGap() || (divergence != null && !upstreams.mayResolve(divergence))) {
             state = State.IDLE;
         } else if (divergence != null) {

@@ -1,5 +1,6 @@
 package io.sitemirror.worker.sink;
 
+import io.sitemirror.client.OriginHeader;
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.config.StartPosition;
@@ -16,8 +17,11 @@ import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.worker.history.HistoryEntry;
 import io.sitemirror.worker.history.OriginHistory;
 import io.sitemirror.worker.offsetsync.PartitionRecorder;
+import io.sitemirror.worker.offsetsync.map.OffsetMap;
 import io.sitemirror.worker.sink.divergence.Divergence;
 import io.sitemirror.worker.sink.divergence.DivergenceResolver;
+import io.sitemirror.worker.sink.divergence.HeldRecordScan;
+import io.sitemirror.worker.sink.divergence.SearchScope;
 import io.sitemirror.worker.sink.status.CatchUpTracker;
 import io.sitemirror.worker.sink.status.CaughtUpClock;
 import io.sitemirror.worker.sink.status.FlowCounters;
@@ -90,6 +94,12 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
 
     /** Whether the subscription and the entries are a peer's. */
     private boolean servedByPeer;
+
+    /** Whether an earlier segment of the copy may hold the next record. */
+    private boolean mayHoldNextRecord = true;
+
+    /** The last record that was dropped for that reason. {@link #position} moves there when no further one is expected. */
+    private @Nullable RecordFingerprint lastHeldRecord;
 
     private boolean originStalled;
     private boolean allOffsetsExpected;
@@ -297,6 +307,7 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
      */
     void continueFromPeer(FeedSubscription peerSubscription, Uuid topicId, CopyStart start) {
         clear();
+        lastHeldRecord = null;
         subscription = peerSubscription;
         subscribedTopicId = topicId;
         servedByPeer = true;
@@ -389,6 +400,7 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
     void clear() {
         retainRecords(0);
         headRecordIndex = 0;
+        mayHoldNextRecord = true;
     }
 
     /** Ends the subscription and drops the entries that follow the first {@code recordCount} records. */
@@ -413,6 +425,8 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
             return false;
         }
         clear();
+        lastHeldRecord = null;
+        mayHoldNextRecord = true;
         position = resumePosition;
         lastCopiedRecord = position == null ? null : RecordFingerprint.selectForPosition(position, lastRecord);
         return true;
@@ -420,10 +434,21 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
 
     /**
      * Records and removes the leading entries that have no records left, and returns whether records follow. It stops at
-     * a gap that {@code mayPass} refuses.
+     * a gap that {@code mayPass} refuses, and at records that {@link #needsHeldRecordScan}.
      */
     boolean advanceToRecords(PartitionRecorder recorder, Predicate<Gap> mayPass) {
         for (Entry entry = entries.peek(); entry != null; entry = entries.peek()) {
+            if (needsHeldRecordScan(recorder)) {
+                return false;
+            }
+            if (lastHeldRecord != null
+                    && entry instanceof Records held
+                    && headRecordIndex == held.block().records().size()
+                    && held.block().nextPosition().offset() < held.block().endOffset()) {
+                removeHead();
+                continue;
+            }
+            passHeldRecords(recorder);
             Gap gap = servedByPeer ? null : findGapBefore(entry);
             if (gap != null && !mayPass.test(gap)) {
                 return false;
@@ -461,6 +486,7 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
                 }
                 position = start;
                 lastCopiedRecord = discontinuity.lastRecord();
+                mayHoldNextRecord = true;
                 if (discontinuity.recordsLost()) {
                     recorder.recordLoss(position);
                 } else {
@@ -470,7 +496,55 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
             }
             removeHead();
         }
+        if (subscription == null) {
+            passHeldRecords(recorder);
+        }
         return false;
+    }
+
+    /** Returns whether the queue starts with records that an earlier segment of the copy may hold. */
+    boolean needsHeldRecordScan(PartitionRecorder recorder) {
+        if (!mayHoldNextRecord
+                || !(entries.peek() instanceof Records head)
+                || headRecordIndex == head.block().records().size()) {
+            return false;
+        }
+        PackedRecords records = head.block().records();
+        OriginHeader next = new OriginHeader(
+                head.block().nextPosition().topicId(),
+                records.getLeaderEpoch(headRecordIndex),
+                records.getOffset(headRecordIndex));
+        return recorder.getMap() instanceof OffsetMap map
+                && !HeldRecordScan.findSegments(map, next).isEmpty();
+    }
+
+    /** Returns a scan that drops the held records of the first block, and then runs {@code onFinished}. */
+    HeldRecordScan createHeldRecordScan(SearchScope scope, Runnable onFinished) {
+        Records head = (Records) entries.element();
+        Uuid topicId = head.block().nextPosition().topicId();
+        PackedRecords records = head.block().records();
+        return new HeldRecordScan(scope, topicId, records, headRecordIndex, heldEndIndex -> {
+            if (head.equals(entries.peek())) {
+                if (heldEndIndex > headRecordIndex) {
+                    lastHeldRecord = RecordFingerprint.of(topicId, records.get(heldEndIndex - 1));
+                }
+                headRecordIndex = heldEndIndex;
+                mayHoldNextRecord = heldEndIndex == records.size();
+            }
+            onFinished.run();
+        });
+    }
+
+    /** One segment follows all dropped records, because the map has a limited number of segments. */
+    private void passHeldRecords(PartitionRecorder recorder) {
+        if (lastHeldRecord != null) {
+            long historyId = recorder.getHistoryId();
+            lastCopiedRecord = lastHeldRecord;
+            lastHeldRecord = null;
+            position = lastCopiedRecord.coordinates().getNextPosition();
+            recorder.recordStart(position);
+            recorder.recordHistoryId(historyId);
+        }
     }
 
     /** Selects the leading records, which stay queued until {@link #acknowledgeRecords}. */
@@ -501,6 +575,7 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
     /** Records and removes {@code recordCount} leading records, which the copy holds from {@code baseOffset} on, and returns the last. */
     RecordFingerprint acknowledgeRecords(
             int recordCount, long baseOffset, PartitionRecorder recorder, FlowCounters counters) {
+        mayHoldNextRecord = false;
         int acknowledgedCount = 0;
         while (acknowledgedCount < recordCount) {
             RecordBlock block = ((Records) entries.element()).block();

@@ -76,6 +76,7 @@ final class CopyMatcher {
     private boolean unanchored;
 
     private boolean hasUnservedRecords;
+    private int anchorIndex = -1;
 
     CopyMatcher(CopyStates.State state, boolean compacted, CopyRequest request) {
         map = state.map();
@@ -279,6 +280,7 @@ final class CopyMatcher {
                 .toList();
         finish();
         probes.addAll(laterAnchors);
+        anchorIndex = index;
         boolean held = isHeldTail(index, finding);
         if (target.segmentHasRecord() && leadsToPosition(index, finding) && !held) {
             followsPosition = true;
@@ -387,25 +389,7 @@ final class CopyMatcher {
             finish();
             addSegmentProbes(probe.index() + 1);
         }
-        if (next != null && !isTopicGone() && mayHoldInEarlierSegment(probe.index(), next.coordinates())) {
-            refuse();
-            return null;
-        }
         return offerRecords(probe.index(), probe.position(), finding, false);
-    }
-
-    /** A second unclean election can bring back a lost tail under another ID. Only the target's search shows that. */
-    private boolean mayHoldInEarlierSegment(int index, OriginHeader record) {
-        List<HistoryPosition> ends = target.segmentEnds();
-        RecordFingerprint lastRecord = target.lastRecord();
-        return lastRecord != null
-                && record.leaderEpoch() < lastRecord.coordinates().leaderEpoch()
-                && ends.stream()
-                        .anyMatch(end -> end.topicId().equals(record.topicId())
-                                && end.offset() > record.offset()
-                                && end.leaderEpoch() >= record.leaderEpoch()
-                                && end.leaderEpoch() < lastRecord.coordinates().leaderEpoch()
-                                && !lineage.isComparable(index, end));
     }
 
     /**
@@ -457,7 +441,8 @@ final class CopyMatcher {
         if (!continues
                 && start.topicId().equals(position.topicId())
                 && start.offset() > position.offset()
-                && hasStarted()) {
+                && hasStarted()
+                && !holdsReturnedTail(index, start)) {
             if (!followsPosition) {
                 // The target has left that history at an earlier offset.
                 return null;
@@ -465,6 +450,22 @@ final class CopyMatcher {
             return createAnswer(null, next, Hole.TRIMMED, mayPass);
         }
         return createAnswer(continues ? null : start, next, hole, mayPass);
+    }
+
+    /** Returns whether an earlier segment of the target leads to {@code start}, as after a second unclean election. */
+    private boolean holdsReturnedTail(int index, OriginPosition start) {
+        return lineage.findPassedEnd(index) >= start.offset()
+                || (index == anchorIndex
+                        && start.equals(
+                                requireNonNull(target.getLastRecordEnd()).toOriginPosition()))
+                || (followsPosition
+                        && !isFirstOfTopic(index)
+                        && start.equals(getStart(index))
+                        && target.segmentEnds().stream()
+                                .anyMatch(end -> end.topicId().equals(start.topicId())
+                                        && end.leaderEpoch() >= start.leaderEpoch()
+                                        && end.offset() >= start.offset()
+                                        && !lineage.isComparable(index, end)));
     }
 
     private @Nullable Answer createAnswer(

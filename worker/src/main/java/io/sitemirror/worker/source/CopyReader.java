@@ -78,6 +78,10 @@ final class CopyReader implements LogCursor, LogListener {
     private long fetchedEndOffset;
     private long caughtUpNanos = Long.MIN_VALUE;
     private long sentHistoryId;
+
+    /** A search has found nothing, and is repeated once the writer has reached {@link #awaitedEnd}. */
+    private boolean waitsForAppends;
+
     private boolean found;
     private boolean paused;
     private boolean cancelled;
@@ -159,8 +163,10 @@ final class CopyReader implements LogCursor, LogListener {
         if (state == null) {
             awaitedEnd = newState.queuedEnd() != null && mayBeLost(newState.queuedEnd()) ? newState.queuedEnd() : null;
         }
+        boolean appended =
+                state != null && state.map().getCopyEndOffset() < newState.map().getCopyEndOffset();
         state = newState;
-        if (request.follow() && newState.servedByOrigin()) {
+        if (request.follow() ? newState.servedByOrigin() : appended && waitsForAppends) {
             listener.onCopyActive();
         }
         if (!found && matchedState != null && !hasSameSegments(matchedState.map(), newState.map())) {
@@ -170,7 +176,8 @@ final class CopyReader implements LogCursor, LogListener {
             restartSearch();
         } else if (scan != null) {
             continueScan();
-        } else if (matcher == null) {
+        } else if (matcher == null && !(waitsForAppends && awaitsAppends(newState))) {
+            waitsForAppends = false;
             matchedState = newState;
             matcher = new CopyMatcher(newState, compacted, request);
             startNextProbe();
@@ -252,11 +259,10 @@ final class CopyReader implements LogCursor, LogListener {
         } else if (request.follow() ? current.hasUnservedRecords() : !awaitsAppends(requireNonNull(matchedState))) {
             endStream(current.hasUnservedRecords());
         } else {
-            CopyStates.State latest = requireNonNull(state);
-            boolean outdated = !latest.equals(matchedState);
             restartSearch();
-            if (outdated) {
-                onState(latest);
+            waitsForAppends = !request.follow();
+            if (waitsForAppends) {
+                onState(requireNonNull(state));
             }
         }
     }

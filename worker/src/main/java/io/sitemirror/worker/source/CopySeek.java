@@ -21,7 +21,7 @@ import org.apache.kafka.common.TopicIdPartition;
  * Finds a copy offset at or shortly before a segment's last record below an origin offset. The offset map narrows the
  * interval, and a binary search over the headers continues where its ranges are sparse.
  */
-final class CopySeek implements LogListener, Cancellable {
+public final class CopySeek implements LogListener, Cancellable {
     /** A scan of this many offsets usually needs no more fetches than another step of the search. */
     private static final long MAX_SCANNED_OFFSET_COUNT = 64;
 
@@ -35,7 +35,7 @@ final class CopySeek implements LogListener, Cancellable {
     private long probeOffset;
     private Cancellable cursor = () -> {};
 
-    CopySeek(
+    public CopySeek(
             LogReader reader,
             TopicIdPartition copy,
             OffsetMap map,
@@ -64,7 +64,7 @@ final class CopySeek implements LogListener, Cancellable {
     }
 
     /** The result may be passed inside this call. */
-    void start() {
+    public void start() {
         cursor.cancel();
         if (endOffset - startOffset <= MAX_SCANNED_OFFSET_COUNT) {
             onResult.accept(startOffset);

@@ -259,6 +259,43 @@ class PeerCopyTest {
         assertHarborHas(10);
     }
 
+    /** The copy has returned to the divergence, and the origin accepts that position. The tail has several blocks. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void getsNoTailTwiceThatReturnsBeforeAnyReplacement(boolean followsPeer) {
+        sites.isolate(sites.east);
+        IntStream.range(0, 1_000).forEach(index -> partition.appendRecords(50));
+        sites.advanceMillis(30_000);
+        partition.loseTail(5, false);
+        sites.advanceMillis(10_000);
+        sites.network.healAll();
+        if (followsPeer) {
+            sites.cut(sites.north, sites.harbor);
+        }
+        sites.isolate(sites.north);
+        sites.north.restartWorker(0, partition::electFormerLeader);
+        sites.north.assignShards(0);
+        partition.appendRecords(1);
+        sites.heal(sites.north, followsPeer ? sites.east : sites.harbor);
+        sites.advanceMillis(60_000);
+
+        assertHarborHas(50_006);
+    }
+
+    @Test
+    void getsNoTailTwiceThatReturnsWithoutALaterRecord() {
+        partition.appendRecords(3);
+        sites.advanceMillis(1_000);
+        partition.loseTail(5, false);
+        partition.appendRecords(1);
+        sites.advanceMillis(10_000);
+        partition.electFormerLeader();
+        sites.advanceMillis(20_000);
+
+        assertHarborHas(9);
+        assertThat(getHarborLagMs()).isLessThan(1_500);
+    }
+
     /** East appends its queued records while it answers, and Harbor has passed markers at their offsets. */
     @ParameterizedTest
     @ValueSource(ints = {0, 100})

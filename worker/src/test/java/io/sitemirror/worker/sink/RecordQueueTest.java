@@ -12,6 +12,7 @@ import io.sitemirror.worker.feed.RecordBlock;
 import io.sitemirror.worker.feed.TestRecords;
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.offsetsync.PartitionRecorder;
+import io.sitemirror.worker.offsetsync.map.OffsetMap;
 import io.sitemirror.worker.sink.status.FlowCounters;
 import io.sitemirror.worker.sink.status.PartitionProblems;
 import io.sitemirror.worker.sink.tombstone.RepairBudget;
@@ -56,10 +57,12 @@ class RecordQueueTest {
     private final PartitionRecorder recorder = (PartitionRecorder) Proxy.newProxyInstance(
             PartitionRecorder.class.getClassLoader(),
             new Class<?>[] {PartitionRecorder.class},
-            (proxy, method, arguments) -> events.add(method.getName() + " "
-                    + (arguments[0] instanceof OriginPosition position
-                            ? position.offset()
-                            : arguments[2] + " at " + arguments[0])));
+            (proxy, method, arguments) -> arguments == null
+                    ? OffsetMap.EMPTY
+                    : events.add(method.getName() + " "
+                            + (arguments[0] instanceof OriginPosition position
+                                    ? position.offset()
+                                    : arguments[2] + " at " + arguments[0])));
 
     @Test
     void recordsLossAndDivergenceBetweenTheirNeighboringRecords() {

@@ -16,7 +16,6 @@ import io.sitemirror.worker.topic.TopicCatalog;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -45,8 +44,8 @@ public final class HistoryAssigner implements OriginHistories {
     private final Map<TopicPartition, Set<Watch>> watches = new HashMap<>();
     private final Map<TopicIdPartition, Refresh> refreshes = new HashMap<>();
 
-    /** The partitions whose stored chain has been compared with the log since the cluster could last have been restored. */
-    private final Set<TopicIdPartition> checkedPartitions = new HashSet<>();
+    /** The leader epoch in which each stored chain was compared with its log, since the cluster could last have been restored. */
+    private final Map<TopicIdPartition, Integer> checkedEpochs = new HashMap<>();
 
     private final RandomGenerator random;
     private final Scheduler scheduler;
@@ -91,7 +90,7 @@ public final class HistoryAssigner implements OriginHistories {
 
     /** Must run on the store's thread after each period without any broker, in which the cluster may have been restored. */
     public void onOutageEnded() {
-        checkedPartitions.clear();
+        checkedEpochs.clear();
         store.reloadHistories();
     }
 
@@ -112,7 +111,7 @@ public final class HistoryAssigner implements OriginHistories {
     }
 
     private void applyCatalog(TopicCatalog topics) {
-        checkedPartitions.removeIf(partition -> !isExported(partition));
+        checkedEpochs.keySet().removeIf(partition -> !isExported(partition));
         refreshes.values().removeIf(refresh -> {
             boolean obsolete = !isExported(refresh.partition);
             if (obsolete) {
@@ -150,7 +149,7 @@ public final class HistoryAssigner implements OriginHistories {
         int leaderEpoch = isExported(partition) ? leaderEpochs.getLeaderEpoch(partition) : -1;
         OriginHistory history = store.findHistory(partition.topicPartition());
         if (history != null
-                && checkedPartitions.contains(partition)
+                && checkedEpochs.containsKey(partition)
                 && leaderEpoch >= minLeaderEpoch
                 && findEntry(history, partition, leaderEpoch, leaderEpoch) != null) {
             onStored.run();
@@ -237,6 +236,7 @@ public final class HistoryAssigner implements OriginHistories {
         /**
          * Removes the chain's last entries if the log does not reach their start in earlier leader epochs. The backup of
          * the IDs can be later than that of a log, whose reissued epochs would otherwise inherit the IDs of lost ones.
+         * A second unclean election can also remove the head's epoch, without a record in a new one.
          */
         private void checkHead() {
             if (refreshes.get(partition) != this) {
@@ -244,7 +244,7 @@ public final class HistoryAssigner implements OriginHistories {
             }
             HistoryEntry head = requireNonNull(store.findHistory(partition.topicPartition()))
                     .getHead();
-            if (checkedPartitions.contains(partition)
+            if (checkedEpochs.getOrDefault(partition, -1) == leaderEpochs.getLeaderEpoch(partition)
                     || head == null
                     || head.predecessorId() == HistoryEntry.NO_ID
                     || !head.topicId().equals(partition.topicId())
@@ -266,7 +266,8 @@ public final class HistoryAssigner implements OriginHistories {
                     partition,
                     leaderEpoch,
                     end -> {
-                        if (end.offset() >= head.startOffset()) {
+                        if (end.offset() >= head.startOffset()
+                                && (leaderEpoch < head.leaderEpoch() || end.leaderEpoch() >= leaderEpoch)) {
                             onValid.run();
                             return;
                         }
@@ -284,10 +285,10 @@ public final class HistoryAssigner implements OriginHistories {
             if (refreshes.get(partition) != this) {
                 return;
             }
-            checkedPartitions.add(partition);
             List<Runnable> answered = callbacks;
             callbacks = new ArrayList<>();
             int leaderEpoch = leaderEpochs.getLeaderEpoch(partition);
+            checkedEpochs.put(partition, leaderEpoch);
             OriginHistory known = requireNonNull(store.findHistory(partition.topicPartition()));
             walk = new EpochWalk(
                     reader,
