@@ -30,7 +30,21 @@ tests:
         exp_samples:
           - {labels: '{alertname="SiteMirrorCopyLagHigh"}', value: 2}
           - {labels: '{alertname="SiteMirrorCheckpointsStale"}', value: 1}
+          - {labels: '{alertname="SiteMirrorSiteDark"}', value: 1}
           - {labels: '{alertname="SiteMirrorRetentionWillOvertakeBacklog"}', value: 1}
+
+  - name: a dark site pages within 2 minutes, and one slow worker does not
+    interval: 1m
+    input_series:
+      - {series: 'sitemirror_checkpoint_age_seconds{site="east",source="north",instance="a"}', values: 1+60x5}
+      - {series: 'sitemirror_checkpoint_age_seconds{site="east",source="north",instance="b"}', values: 1+60x5}
+      - {series: 'sitemirror_checkpoint_age_seconds{site="east",source="harbor",instance="a"}', values: 1+60x5}
+      - {series: 'sitemirror_checkpoint_age_seconds{site="east",source="harbor",instance="b"}', values: 1+0x5}
+    promql_expr_test:
+      - expr: count by (source) (ALERTS{severity="critical",alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{source="north"}', value: 1}
 
   - name: the retention alert follows a partition to its new owner
     interval: 1m

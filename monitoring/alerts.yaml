@@ -12,6 +12,15 @@ groups:
         annotations:
           summary: "No worker of {{ $labels.site }} is running and connected to its brokers."
 
+      # The other sites raise this one, because a dark site's own Prometheus may be dark too.
+      - alert: SiteMirrorSiteDark
+        expr: |
+          min by (site, source) (sitemirror_checkpoint_age_seconds) > 30
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "No worker of {{ $labels.site }} has current positions from {{ $labels.source }}: that site or its link is down. Run sitemirror status --all-sites."
+
       - alert: SiteMirrorCopyLagHigh
         expr: max by (site, origin) (sitemirror_lag_seconds) > 30
         for: 2m

@@ -38,7 +38,7 @@ public final class Main implements IVersionProvider {
         System.exit(createCommandLine().execute(arguments));
     }
 
-    static CommandLine createCommandLine() {
+    public static CommandLine createCommandLine() {
         // A group ID may start with '@', which picocli would read as an argument file.
         return new CommandLine(new Main())
                 .setExpandAtFiles(false)
