@@ -48,10 +48,20 @@ public final class NorthOutage {
         experiment.printStep("Waiting for 'begin site north' and 'end site north' in the outage file");
         experiment.waitUntil(
                 "the outage of North begins", Benchmark.EXTERNAL_OUTAGE_TIMEOUT, () -> outages.isDark(north));
+        int harbor = experiment.getChecker().getSites().indexOf(HARBOR);
+        experiment.waitUntil(
+                "Harbor's link is up",
+                Benchmark.EXTERNAL_OUTAGE_TIMEOUT,
+                () -> outages.getEndMs(OutageLog.Kind.LINK, harbor) != OutageLog.NEVER);
+        SurvivorFill fill = SurvivorFill.waitForRecords(experiment, NORTH);
+        experiment.printStep("East and Harbor filled each other in: " + fill.describe());
+        fill.addTo(report);
         moveGroupsAway(experiment, report);
         experiment.waitUntil(
                 "the outage of North ends", Benchmark.EXTERNAL_OUTAGE_TIMEOUT, () -> !outages.isDark(north));
         SiteFaults.waitUntilReady(experiment, workerUri);
+        report.put(
+                "ready_after_return_s", (experiment.getTimeMs() - outages.getEndMs(OutageLog.Kind.SITE, north)) / 1e3);
         moveGroupsBack(experiment, report);
         experiment.runFor(Benchmark.LOAD_PERIOD);
     }
