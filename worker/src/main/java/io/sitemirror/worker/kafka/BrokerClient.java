@@ -64,7 +64,7 @@ public final class BrokerClient {
     private final Map<Integer, Node> unlistedBrokers = new HashMap<>();
     private final Metrics metrics = new Metrics();
     private final BufferRecycler buffers = new BufferRecycler();
-    private final ConnectionLimit connectionLimit = new ConnectionLimit();
+    private final Map<Integer, ConnectionLimit> connectionLimits = new HashMap<>();
     private final ConnectionRouter router;
     private ThrottleMonitor throttles = new ThrottleMonitor();
 
@@ -251,7 +251,28 @@ public final class BrokerClient {
 
     /** Returns how many indexes of {@code range} may currently be used, lowest first. */
     public int getConnectionCount(ConnectionRange range) {
-        return range.getCount(connectionLimit.allowsExtendedRanges(this, time.milliseconds()));
+        List<Node> brokers = metadata.fetch().nodes();
+        return range.getCount(
+                brokers.size() == 1 && hasHighConnectionLimits(brokers.get(0).id()));
+    }
+
+    boolean hasHighConnectionLimits(int brokerId) {
+        // Bootstrap addresses have negative IDs.
+        return brokerId >= 0
+                && connectionLimits
+                        .computeIfAbsent(brokerId, unused -> new ConnectionLimit())
+                        .allowsExtendedRanges(this, brokerId, time.milliseconds());
+    }
+
+    void closeIdleConnection(int brokerId, int connectionIndex) {
+        Node broker = metadata.fetch().nodeById(brokerId);
+        Node connection = broker == null ? null : ConnectionRouter.getConnection(broker, connectionIndex);
+        if (connection != null
+                && router.hasSocket(connection)
+                && !sendQueues.containsKey(connection.idString())
+                && !client.hasInFlightRequests(connection.idString())) {
+            client.close(connection.idString());
+        }
     }
 
     /** Returns whether the broker has recently refused this connection while it served another. */

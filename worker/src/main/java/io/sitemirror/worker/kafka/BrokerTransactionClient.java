@@ -53,7 +53,7 @@ public final class BrokerTransactionClient implements TransactionClient {
     public BrokerTransactionClient(KafkaEventLoop eventLoop) {
         this.eventLoop = eventLoop;
         coordinators = new CoordinatorClient(eventLoop.getBrokerClient(), CoordinatorType.TRANSACTION);
-        pool = new ConnectionPool(ConnectionRange.TRANSACTION, eventLoop.getBrokerClient());
+        pool = new ConnectionPool(ConnectionRange.TRANSACTION, eventLoop);
         timeoutMs = eventLoop.getBrokerClient().getRequestTimeoutMs();
     }
 

@@ -3,19 +3,21 @@ package io.sitemirror.worker.kafka;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.commons.lang3.math.NumberUtils;
-import org.apache.kafka.common.Node;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.requests.DescribeConfigsRequest;
 import org.apache.kafka.common.requests.DescribeConfigsResponse;
 
 /**
- * Decides whether a {@link BrokerClient} may exceed the budget of {@link ConnectionRange}: only in a cluster with a single
- * broker whose connection limits are known to be high, because applications share those limits.
+ * Decides whether a {@link BrokerClient} may exceed the budget of {@link ConnectionRange} at one broker: only if its
+ * connection limits are known to be high, because applications share those limits.
  */
 final class ConnectionLimit {
-    private static final List<String> KEYS =
-            List.of("max.connections", "max.connections.per.ip", "max.connections.per.ip.overrides");
+    private static final List<String> KEYS = List.of(
+            "max.connections",
+            "max.connections.per.ip",
+            "max.connections.per.ip.overrides",
+            "max.connection.creation.rate");
 
     /** Ten times the connections of a worker with extended ranges. */
     private static final int MIN_LIMIT = 2_200;
@@ -27,14 +29,9 @@ final class ConnectionLimit {
     private boolean limitsHigh;
 
     /** Returns the last verdict, and requests the limits again if they are old. */
-    boolean allowsExtendedRanges(BrokerClient client, long nowMs) {
-        List<Node> brokers = client.getMetadata().fetch().nodes();
-        // Bootstrap addresses have negative IDs.
-        if (brokers.size() != 1 || brokers.get(0).id() < 0) {
-            return false;
-        }
+    boolean allowsExtendedRanges(BrokerClient client, int brokerId, long nowMs) {
         if (nowMs >= nextRequestMs) {
-            requestLimits(client, brokers.get(0).id(), nowMs);
+            requestLimits(client, brokerId, nowMs);
         }
         return limitsHigh;
     }

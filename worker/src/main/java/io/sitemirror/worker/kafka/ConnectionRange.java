@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Disjoint connection indexes for the users of one {@link BrokerClient}, so that none waits behind another's requests.
  * The counts keep a worker within 48 connections per broker; see {@code docs/broker-connections.md}.
- * A connection carries one request at a time, so a broker that serves a whole site alone needs more.
+ * A connection carries one request at a time, so a broker that serves a whole site alone needs more, as does a burst
+ * of a {@link ConnectionPool}.
  */
 public enum ConnectionRange {
     PRODUCE(2, 8),
@@ -20,32 +21,32 @@ public enum ConnectionRange {
     /** For metadata and lookups, which a broker answers without waiting for other brokers. */
     public static final int LOOKUP_INDEX = 0;
 
-    public static final int INDEX_COUNT = 1
-            + Arrays.stream(values()).mapToInt(range -> range.singleBrokerCount).sum();
+    public static final int INDEX_COUNT =
+            1 + Arrays.stream(values()).mapToInt(range -> range.extendedCount).sum();
 
     private final int count;
-    private final int singleBrokerCount;
+    private final int extendedCount;
 
-    ConnectionRange(int count, int singleBrokerCount) {
+    ConnectionRange(int count, int extendedCount) {
         this.count = count;
-        this.singleBrokerCount = singleBrokerCount;
+        this.extendedCount = extendedCount;
     }
 
     /** Returns how many of the range's indexes may be used, lowest first. {@link ConnectionLimit} decides {@code extended}. */
     public int getCount(boolean extended) {
-        return extended ? singleBrokerCount : count;
+        return extended ? extendedCount : count;
     }
 
     public int getFirstIndex() {
         return 1
                 + Arrays.stream(values())
                         .takeWhile(range -> range != this)
-                        .mapToInt(range -> range.singleBrokerCount)
+                        .mapToInt(range -> range.extendedCount)
                         .sum();
     }
 
     public IntStream getIndexes() {
-        return IntStream.range(getFirstIndex(), getFirstIndex() + singleBrokerCount);
+        return IntStream.range(getFirstIndex(), getFirstIndex() + extendedCount);
     }
 
     /** A produce request must use the connection on which its leader epochs were confirmed. */

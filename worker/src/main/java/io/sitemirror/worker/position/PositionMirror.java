@@ -56,6 +56,7 @@ final class PositionMirror {
     private static final class Source {
         final SiteImporter importer;
         final ImportDelayMonitor delayMonitor = new ImportDelayMonitor();
+        final DelayLogger delayLogger = new DelayLogger();
         long translatedCount;
         long translatedNanos;
         boolean initialImportComplete;
@@ -76,6 +77,7 @@ final class PositionMirror {
     private final Set<TopicPartition> changedPartitions = PartitionMaps.createSet();
     private final Set<TopicPartition> invalidatedPartitions = PartitionMaps.createSet();
     private final List<Cancellable> registrations = new ArrayList<>();
+    private final DelayLogger exportDelayLogger = new DelayLogger();
     private final String site;
     private final Scheduler scheduler;
     private final TickTimer tickTimer;
@@ -270,6 +272,9 @@ final class PositionMirror {
                         .toList(),
                 statusNanos);
         positionsBehind = checkImportDelays(assignedShards);
+        sources.forEach((name, source) ->
+                source.delayLogger.checkImport(name, assignedShards, source.importer.getContactNanos(), statusNanos));
+        exportDelayLogger.checkExport(getRunningShards(), statusNanos);
     }
 
     private void fetchEndedEpochs() {

@@ -199,6 +199,22 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
         return translatedNanos == null ? null : Math.min(translatedNanos, engine.getOldestPendingNanos(source));
     }
 
+    /** Describes the stage at which the commits of {@code source} have waited longest. */
+    String describeDelay(String source) {
+        if (!(phase instanceof Running running)) {
+            return phase instanceof Loading ? "It is loading its state." : "It is replaying its log.";
+        }
+        Long receivedNanos = importProgress.getReceivedNanos(source);
+        return "%s %s. Oldest pending position: %s."
+                .formatted(
+                        receivedNanos == null
+                                ? "It has not received all checkpoints."
+                                : "It has the checkpoints up to "
+                                        + (scheduler.getNanoTime() - receivedNanos) / 1_000_000 + " ms ago.",
+                        running.committer().describeState(),
+                        engine.describeOldestPending(source));
+    }
+
     /** Returns whether a local commit made before {@code timeMs} is still to be replaced by a translation. */
     boolean isImportDeferred(long timeMs) {
         return engine.isImportDeferred(
@@ -227,7 +243,7 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
         }
         ShardReader reader = running.reader();
         ShardCommitter committer = running.committer();
-        committer.runTick(saturated, importProgress::finishTransaction);
+        committer.runTick(saturated, importProgress);
         engine.convertCommits(conversionNanos);
         conversionNanos = Math.max(conversionNanos, reader.getCaughtUpNanos());
         checkLeaderEpoch(reader);

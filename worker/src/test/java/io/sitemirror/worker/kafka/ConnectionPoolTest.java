@@ -2,18 +2,65 @@ package io.sitemirror.worker.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sitemirror.worker.testing.ManualScheduler;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ConnectionPoolTest {
+    private final ManualScheduler clock = new ManualScheduler();
+    private final List<Integer> closedIndexes = new ArrayList<>();
     private boolean extended;
+    private boolean limitsHigh;
+
+    @Test
+    void lastingQueueDoublesTheCountUntilTheBurstEnds() {
+        limitsHigh = true;
+        ConnectionPool pool = createPool(ConnectionRange.GROUP_WRITE);
+        List<ConnectionPool.Lease> leases = new ArrayList<>();
+        IntStream.range(0, 200).forEach(key -> pool.acquireConnection(1, key, leases::add));
+        clock.advanceTime(Duration.ofMillis(100));
+        assertThat(leases).hasSize(24);
+        clock.advanceTime(Duration.ofSeconds(1));
+        assertThat(leases).hasSize(128);
+
+        for (int index = 0; index < 200; index++) {
+            leases.get(index).release().run();
+        }
+        clock.advanceTime(Duration.ofSeconds(30));
+        leases.clear();
+        IntStream.range(0, 200).forEach(key -> pool.acquireConnection(1, key, leases::add));
+
+        assertThat(leases).hasSize(12);
+        assertThat(closedIndexes)
+                .hasSize(128 - 12)
+                .doesNotContainAnyElementsOf(leases.stream()
+                        .map(ConnectionPool.Lease::connectionIndex)
+                        .toList());
+    }
+
+    @Test
+    void shortQueueAndLowLimitsAddNoConnection() {
+        limitsHigh = true;
+        ConnectionPool pool = createPool(ConnectionRange.GROUP_WRITE);
+        List<ConnectionPool.Lease> leases = new ArrayList<>();
+        IntStream.range(0, 13).forEach(key -> pool.acquireConnection(1, key, leases::add));
+        clock.advanceTime(Duration.ofMillis(90));
+        leases.get(0).release().run();
+        clock.advanceTime(Duration.ofSeconds(1));
+        assertThat(pool.hasIdleConnection(1)).isFalse();
+
+        limitsHigh = false;
+        pool.acquireConnection(1, "queued", leases::add);
+        clock.advanceTime(Duration.ofSeconds(1));
+        assertThat(leases).hasSize(13);
+    }
 
     @Test
     void singleBrokerGetsMoreConnections() {
-        ConnectionPool pool =
-                new ConnectionPool(ConnectionRange.GROUP_WRITE, () -> ConnectionRange.GROUP_WRITE.getCount(extended));
+        ConnectionPool pool = createPool(ConnectionRange.GROUP_WRITE);
         List<ConnectionPool.Lease> leases = new ArrayList<>();
         IntStream.range(0, 100).forEach(key -> pool.acquireConnection(1, key, leases::add));
         assertThat(leases).hasSize(12);
@@ -26,8 +73,7 @@ class ConnectionPoolTest {
 
     @Test
     void burstOfOneKeyLeavesConnectionsForOthers() {
-        ConnectionPool pool =
-                new ConnectionPool(ConnectionRange.GROUP_WRITE, () -> ConnectionRange.GROUP_WRITE.getCount(extended));
+        ConnectionPool pool = createPool(ConnectionRange.GROUP_WRITE);
         List<Integer> stalledIndexes = new ArrayList<>();
         List<Integer> otherIndexes = new ArrayList<>();
 
@@ -42,8 +88,7 @@ class ConnectionPoolTest {
 
     @Test
     void requestTakesTheFirstConnectionThatBecomesIdle() {
-        ConnectionPool pool =
-                new ConnectionPool(ConnectionRange.TRANSACTION, () -> ConnectionRange.TRANSACTION.getCount(extended));
+        ConnectionPool pool = createPool(ConnectionRange.TRANSACTION);
         int connectionCount = ConnectionRange.TRANSACTION.getCount(extended);
         List<ConnectionPool.Lease> leases = new ArrayList<>();
         IntStream.rangeClosed(0, connectionCount).forEach(key -> pool.acquireConnection(1, key, leases::add));
@@ -53,5 +98,24 @@ class ConnectionPoolTest {
 
         assertThat(leases.get(connectionCount).connectionIndex())
                 .isEqualTo(leases.get(1).connectionIndex());
+    }
+
+    private ConnectionPool createPool(ConnectionRange range) {
+        return new ConnectionPool(range, clock, new ConnectionPool.Connections() {
+            @Override
+            public int getCount() {
+                return range.getCount(extended);
+            }
+
+            @Override
+            public int getBurstCount(int brokerId) {
+                return range.getCount(limitsHigh);
+            }
+
+            @Override
+            public void closeIfIdle(int brokerId, int connectionIndex) {
+                closedIndexes.add(connectionIndex);
+            }
+        });
     }
 }

@@ -73,7 +73,7 @@ class RefusedConnectionIT {
 
     private static List<Integer> acquireAllConnections(KafkaEventLoop eventLoop) {
         List<Integer> indexes = new ArrayList<>();
-        ConnectionPool pool = new ConnectionPool(ConnectionRange.GROUP_WRITE, eventLoop.getBrokerClient());
+        ConnectionPool pool = new ConnectionPool(ConnectionRange.GROUP_WRITE, eventLoop);
         Runnable burst = () -> IntStream.range(0, 200)
                 .forEach(key -> pool.acquireConnection(0, key, lease -> indexes.add(lease.connectionIndex())));
         CompletableFuture.runAsync(burst, eventLoop).join();

@@ -3,7 +3,9 @@ package io.sitemirror.worker.position;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.junit.jupiter.api.Test;
 
@@ -16,6 +18,30 @@ class CheckpointAgeStatusTest extends PositionScenario {
         mesh.advanceSeconds(20);
 
         assertThat(east.getStatus("north")).isNotEmpty().allMatch(status -> status.ageMs() >= 20_000);
+    }
+
+    /** East commits all groups once in 8 s, so no transaction sends all of its positions. */
+    @Test
+    void ageFollowsTheOldestPositionInALastingOverload() {
+        List<String> groups =
+                IntStream.range(0, 400).mapToObj(index -> "group-" + index).toList();
+        east.coordinator.serviceTime = Duration.ofMillis(20);
+        for (int second = 1; second <= 60; second++) {
+            for (String group : groups) {
+                north.commitPosition(group, ORIGIN, second);
+            }
+            mesh.advanceSeconds(1);
+            long oldestSecond = groups.stream()
+                    .mapToLong(group -> Math.max(0, east.fetchPosition(group, ORIGIN)))
+                    .min()
+                    .orElseThrow();
+            long reportedAgeMs = east.getStatus("north").stream()
+                    .mapToLong(status -> status.ageMs())
+                    .max()
+                    .orElseThrow();
+
+            assertThat(reportedAgeMs).isBetween(1_000 * (second - oldestSecond), 25_000L);
+        }
     }
 
     /** Kafka has acknowledged the transaction, and a frozen broker delays its marker. */

@@ -29,6 +29,33 @@ class ImportProgressTest {
         assertThat(runTransaction(5, true)).isEqualTo(3);
     }
 
+    @Test
+    void advancesWhileEveryTransactionLeavesPositionsUnsent() {
+        assertThat(runPartialTransaction(1, 0, 1)).isNull();
+        assertThat(runPartialTransaction(2, 0, 2)).isNull();
+        assertThat(runPartialTransaction(3, 0, 2)).isEqualTo(1);
+        assertThat(runPartialTransaction(4, 0, 3)).isEqualTo(1);
+        assertThat(runPartialTransaction(5, 0, 1)).isEqualTo(4);
+    }
+
+    @Test
+    void partialTransactionDoesNotCoverPositionsThatWereAbortedOrStayQueued() {
+        runPartialTransaction(1, 0, 1);
+        runTransaction(2, false);
+
+        assertThat(runPartialTransaction(3, 0, 1)).isNull();
+        assertThat(runPartialTransaction(4, 200, 1)).isNull();
+        assertThat(runPartialTransaction(5, 0, 1)).isNull();
+        assertThat(runPartialTransaction(6, 0, 1)).isEqualTo(5);
+    }
+
+    private @Nullable Long runPartialTransaction(long index, int queuedCount, int maxUnsentCount) {
+        progress.setReceived(Map.of("north", index));
+        progress.beginTransaction(100 * index, queuedCount);
+        progress.finishPartialTransaction(maxUnsentCount);
+        return progress.getTranslatedNanos("north");
+    }
+
     /** Each transaction takes 100 positions and leaves 200 in the queue. */
     private @Nullable Long runTransaction(long index, boolean committed) {
         progress.setReceived(Map.of("north", index));

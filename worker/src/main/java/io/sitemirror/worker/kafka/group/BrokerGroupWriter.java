@@ -72,8 +72,8 @@ public final class BrokerGroupWriter implements GroupWriter {
         this.eventLoop = eventLoop;
         brokers = eventLoop.getBrokerClient();
         coordinators = new CoordinatorClient(brokers, CoordinatorType.GROUP);
-        commitPool = new ConnectionPool(ConnectionRange.GROUP_WRITE, brokers);
-        statePool = new ConnectionPool(ConnectionRange.PRODUCE, brokers);
+        commitPool = new ConnectionPool(ConnectionRange.GROUP_WRITE, eventLoop);
+        statePool = new ConnectionPool(ConnectionRange.PRODUCE, eventLoop);
         appender = new StateAppender(eventLoop, statePool);
         replicaCache = new CoordinatorReplicaCache(eventLoop);
     }

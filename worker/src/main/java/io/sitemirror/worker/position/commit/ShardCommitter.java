@@ -1,6 +1,7 @@
 package io.sitemirror.worker.position.commit;
 
 import io.sitemirror.worker.kafka.fetch.LogBatch;
+import io.sitemirror.worker.position.exchange.ImportProgress;
 import io.sitemirror.worker.position.session.ShardClaim;
 import io.sitemirror.worker.position.session.ShardPosition;
 import io.sitemirror.worker.position.session.ShardSession;
@@ -8,7 +9,6 @@ import io.sitemirror.worker.position.session.WriteDelay;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
@@ -56,11 +56,11 @@ public final class ShardCommitter {
     }
 
     /**
-     * Passes the result of a finished transaction to {@code onFinished}: whether it left nothing to write.
+     * Passes the result of a finished transaction to {@code importProgress}.
      *
      * @param saturated whether ticks are so rare that the gap must count from the marker instead of from this tick
      */
-    public void runTick(boolean saturated, Consumer<Boolean> onFinished) {
+    public void runTick(boolean saturated, ImportProgress importProgress) {
         if (transaction == null) {
             return;
         }
@@ -82,10 +82,25 @@ public final class ShardCommitter {
             List<ShardPosition> unsentPositions = transaction.getUnsentPositions();
             overloaded = failure == null && !unsentPositions.isEmpty();
             writeOrder.recordUnsent(unsentPositions);
-            onFinished.accept(transaction.isComplete());
+            if (transaction.isComplete() && !unsentPositions.isEmpty()) {
+                importProgress.finishPartialTransaction(writeOrder.getMaxUnsentCount());
+            } else {
+                importProgress.finishTransaction(transaction.isComplete());
+            }
             transaction = null;
             context.scheduler().releasePermit(session.getShard());
         }
+    }
+
+    /** Describes what the shard's commits wait for. */
+    public String describeState() {
+        return "%s. Positions were unsent up to %d times in a row. Last failure: %s"
+                .formatted(
+                        transaction == null
+                                ? "No transaction runs"
+                                : "Its transaction is in step " + transaction.describeStep(),
+                        writeOrder.getMaxUnsentCount(),
+                        Objects.toString(getDelay().failure(), "none"));
     }
 
     public boolean hasTransaction() {

@@ -163,7 +163,15 @@ final class TranslationTransaction {
         return step instanceof Finished;
     }
 
-    /** Returns whether every write was committed or rejected. */
+    String describeStep() {
+        return "%s for %d writes, %d ms after its start"
+                .formatted(
+                        step.getClass().getSimpleName(),
+                        unresolvedWrites.size(),
+                        (session.getNanoTime() - startNanos) / 1_000_000);
+    }
+
+    /** Returns whether every write that was sent is committed or rejected. */
     boolean isComplete() {
         return complete;
     }
@@ -307,7 +315,7 @@ final class TranslationTransaction {
                 context.planner().retryWrite(write);
             }
         }
-        complete |= committed && requests.getUnsentPositions().isEmpty();
+        complete |= committed;
         unresolvedWrites = List.of();
         clampedPositions.forEach(context.clampedStore()::restoreValue);
     }

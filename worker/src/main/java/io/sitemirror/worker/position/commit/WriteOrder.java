@@ -30,6 +30,11 @@ final class WriteOrder {
         unsentCounts = counts;
     }
 
+    /** Returns the highest number of consecutive transactions, up to the last one, that have not sent a position. */
+    int getMaxUnsentCount() {
+        return unsentCounts.values().stream().reduce(0, Math::max);
+    }
+
     private int getRank(ShardPosition position) {
         if (unsentCounts.getOrDefault(position, 0) >= MAX_UNSENT_COUNT) {
             return 0;

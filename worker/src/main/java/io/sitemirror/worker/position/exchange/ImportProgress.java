@@ -1,6 +1,8 @@
 package io.sitemirror.worker.position.exchange;
 
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * time before which all of that site's commits have reached one stage of a shard.
  */
 public final class ImportProgress {
+    /** What the last transactions have planned, while each has emptied the queue and left positions unsent. */
+    private final List<Map<String, Long>> partialPlans = new ArrayList<>();
+
     private Map<String, Long> received = Map.of();
     private Map<String, Long> queued = Map.of();
     private Map<String, Long> planned = Map.of();
@@ -17,6 +22,8 @@ public final class ImportProgress {
 
     /** The evaluation count at which everything in {@link #queued} is planned. */
     private long queueEndCount;
+
+    private boolean queueEmptied;
 
     public void setReceived(Map<String, Long> nanosBySource) {
         received = nanosBySource;
@@ -42,6 +49,7 @@ public final class ImportProgress {
      */
     public void beginTransaction(long evaluationCount, int queuedCount) {
         planned = translated;
+        queueEmptied = queuedCount == 0;
         if (queuedCount == 0 || evaluationCount >= queueEndCount) {
             planned = queuedCount == 0 ? received : queued;
             queued = received;
@@ -49,7 +57,29 @@ public final class ImportProgress {
         }
     }
 
+    /**
+     * Records a transaction that has committed only a part of its positions.
+     *
+     * @param maxUnsentCount the highest number of consecutive transactions, including this one, that have left a position unsent
+     */
+    public void finishPartialTransaction(int maxUnsentCount) {
+        if (queueEmptied) {
+            partialPlans.add(planned);
+        } else {
+            partialPlans.clear();
+        }
+        if (partialPlans.size() > maxUnsentCount) {
+            // Each position of that plan has been committed or evaluated since.
+            List<Map<String, Long>> completed = partialPlans.subList(0, partialPlans.size() - maxUnsentCount);
+            translated = completed.get(completed.size() - 1);
+            completed.clear();
+        }
+        queued = translated;
+        queueEndCount = 0;
+    }
+
     public void finishTransaction(boolean committed) {
+        partialPlans.clear();
         if (committed) {
             translated = planned;
         } else {

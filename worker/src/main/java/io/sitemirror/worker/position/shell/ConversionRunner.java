@@ -2,6 +2,7 @@ package io.sitemirror.worker.position.shell;
 
 import io.sitemirror.worker.position.core.ConversionPlanner;
 import io.sitemirror.worker.position.core.GroupEvent;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -70,6 +71,14 @@ final class ConversionRunner {
             oldestNanos = Math.min(oldestNanos, wait.sinceNanos);
         }
         return unstoredSinceNanos.values().stream().reduce(oldestNanos, Math::min);
+    }
+
+    String describeOldestWait() {
+        return waits.entrySet().stream()
+                .min(Comparator.comparingLong(entry -> entry.getValue().sinceNanos))
+                .map(entry -> "A commit of group '%s' in %s waits for a lookup, and %d wait for the store."
+                        .formatted(entry.getKey().getGroupName(), entry.getKey().partition, unstoredSinceNanos.size()))
+                .orElse(unstoredSinceNanos.size() + " commits wait for the store.");
     }
 
     /** Queues the partitions whose logs may have a new gap or start. */

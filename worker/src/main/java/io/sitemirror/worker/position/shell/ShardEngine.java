@@ -366,6 +366,25 @@ public final class ShardEngine implements ShardReader.Target, StoredState, Excha
         return summary.getFigures(source).getOldestPendingNanos();
     }
 
+    /** Describes the position of {@link #getOldestPendingNanos} and what it waits for. */
+    public String describeOldestPending(String source) {
+        return summary.getFigures(source).pendingSinceNanos.entrySet().stream()
+                .findFirst()
+                .map(entry -> "group '%s' in %s, since %d ms ago, with the plan %s"
+                        .formatted(
+                                entry.getKey().getGroupName(),
+                                entry.getKey().partition,
+                                (table.clock.getNanoTime() - entry.getValue()) / 1_000_000,
+                                OffsetPlanner.planOffset(
+                                        entry.getKey().group, entry.getKey().index, view.select(entry.getKey()))))
+                .orElse("none");
+    }
+
+    /** Describes the commit of {@link #getOldestUnconvertedNanos}. */
+    public String describeOldestUnconverted() {
+        return converter.describeOldestWait();
+    }
+
     public SourceFigures getFigures(String source) {
         PositionSummary.Figures figures = summary.getFigures(source);
         return new SourceFigures(

@@ -27,7 +27,7 @@ class StateAppenderTest {
         try (StubCluster cluster = new StubCluster(false);
                 KafkaEventLoop eventLoop = cluster.startEventLoop()) {
             eventLoop.execute(() -> {
-                ConnectionPool pool = new ConnectionPool(ConnectionRange.PRODUCE, eventLoop.getBrokerClient());
+                ConnectionPool pool = new ConnectionPool(ConnectionRange.PRODUCE, eventLoop);
                 List<ConnectionPool.Lease> leases = new ArrayList<>();
                 while (pool.hasIdleConnection(0)) {
                     pool.acquireConnection(0, leases.size(), leases::add);
