@@ -11,6 +11,7 @@ import io.sitemirror.worker.kafka.TopicIds;
 import io.sitemirror.worker.proto.FeedEvent;
 import io.sitemirror.worker.proto.FeedPosition;
 import io.sitemirror.worker.proto.FeedRequest;
+import io.sitemirror.worker.topic.AppliedSettings;
 import java.net.ProtocolException;
 import java.util.List;
 import java.util.Objects;
@@ -47,7 +48,7 @@ sealed class InboundStream implements FeedSubscription permits InboundCopyStream
     private long sessionCredit;
 
     private long unreportedCredit;
-    private long restrictionTimeMs;
+    private AppliedSettings appliedSettings = AppliedSettings.NONE;
 
     InboundStream(
             OriginPartition partition,
@@ -127,10 +128,10 @@ sealed class InboundStream implements FeedSubscription permits InboundCopyStream
         topicId = resumePosition.topicId();
     }
 
-    /** Returns whether the time has changed, so that the server must get a new subscription. */
-    boolean updateRestrictionTime(long timeMs) {
-        boolean changed = restrictionTimeMs != timeMs;
-        restrictionTimeMs = timeMs;
+    /** Returns whether they have changed, so that the server must get a new subscription. */
+    boolean updateAppliedSettings(AppliedSettings settings) {
+        boolean changed = !appliedSettings.equals(settings);
+        appliedSettings = settings;
         return changed;
     }
 
@@ -174,7 +175,8 @@ sealed class InboundStream implements FeedSubscription permits InboundCopyStream
                 .setTopic(partition.topic())
                 .setTopicId(TopicIds.toProto(topicId))
                 .setPartition(partition.partition())
-                .setRestrictionTimeMs(restrictionTimeMs);
+                .setRestrictionTimeMs(appliedSettings.restrictionTimeMs())
+                .setCompacts(appliedSettings.compacts());
         if (position == null) {
             subscribe.setTimestampMs(start.timestampMs());
         } else {

@@ -11,13 +11,14 @@ import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.runtime.Scheduler;
 import io.sitemirror.worker.status.ProblemRegistry;
+import io.sitemirror.worker.topic.AppliedSettings;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.function.ToLongFunction;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +32,7 @@ public final class LinkFeed implements OriginFeed, AutoCloseable {
     private final FeedRouter router;
     private final CreditPool creditPool;
     private final SiteConnections siteConnections;
-    private ToLongFunction<OriginPartition> restrictionTimeMs = partition -> 0;
+    private Function<OriginPartition, AppliedSettings> appliedSettings = partition -> AppliedSettings.NONE;
     private Cancellable assignmentSubscription = () -> {};
 
     private LinkFeed(String site, Scheduler scheduler, Transport transport, ProblemRegistry problems) {
@@ -65,11 +66,11 @@ public final class LinkFeed implements OriginFeed, AutoCloseable {
         creditPool.throttleBacklogWhile(positionsBehind);
     }
 
-    /** Subscribes again where the time of the last applied restriction of a partition's topic has changed. */
-    public void setRestrictionTimes(ToLongFunction<OriginPartition> timeMs) {
-        restrictionTimeMs = timeMs;
+    /** Subscribes again where the settings of a partition's copy have changed. */
+    public void setAppliedSettings(Function<OriginPartition, AppliedSettings> settings) {
+        appliedSettings = settings;
         for (InboundStream stream : List.copyOf(streams)) {
-            if (stream.updateRestrictionTime(timeMs.applyAsLong(stream.getPartition())) && stream.isServedByOrigin()) {
+            if (stream.updateAppliedSettings(settings.apply(stream.getPartition())) && stream.isServedByOrigin()) {
                 stream.moveToChannel(null);
                 stream.moveToChannel(router.findChannel(stream));
             }
@@ -112,7 +113,7 @@ public final class LinkFeed implements OriginFeed, AutoCloseable {
 
     private <T extends InboundStream> T routeStream(T stream) {
         streams.add(stream);
-        stream.updateRestrictionTime(restrictionTimeMs.applyAsLong(stream.getPartition()));
+        stream.updateAppliedSettings(appliedSettings.apply(stream.getPartition()));
         stream.moveToChannel(router.findChannel(stream));
         return stream;
     }

@@ -75,7 +75,7 @@ public final class Sink implements AutoCloseable {
                     problems);
             sink.feed = feed;
             sink.catalogSubscription =
-                    catalog.subscribe(eventLoop, current -> feed.setRestrictionTimes(current::getRestrictionTimeMs));
+                    catalog.subscribe(eventLoop, current -> feed.setAppliedSettings(current::getAppliedSettings));
             sink.task = new SinkTask(site, context, config, catalog);
         });
         return sink;

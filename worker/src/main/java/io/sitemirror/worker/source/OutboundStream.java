@@ -26,6 +26,7 @@ import io.sitemirror.worker.proto.FeedRequest;
 import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.runtime.FaultBoundary;
 import io.sitemirror.worker.runtime.PartitionFaultException;
+import io.sitemirror.worker.topic.AppliedSettings;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.PrivateTopics;
 import io.sitemirror.worker.topic.RemoteTopic;
@@ -63,6 +64,9 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
 
     private static final Duration INVALID_BATCH_BACKOFF = Duration.ofSeconds(10);
 
+    /** The leader needs a cycle to store changed settings in the catalog. */
+    private static final Duration CHANGED_SETTINGS_BACKOFF = Duration.ofMillis(500);
+
     private enum State {
         /** The catalog does not export the partition with the requested topic ID. */
         NOT_EXPORTED,
@@ -93,7 +97,8 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
     private final WriteMeter writeMeter;
     private final @Nullable CopyRequest copyRequest;
     private final HistorySender history;
-    private final long restrictionTimeMs;
+    private final AppliedSettings appliedSettings;
+    private final ChunkGate gate;
     private State state = State.NOT_EXPORTED;
     private @Nullable OriginTopic exportedTopic;
     private @Nullable CopyReader copyReader;
@@ -128,7 +133,9 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
         this.sender = sender;
         backlog = sender.createStreamBacklog();
         id = subscribe.getStreamId();
-        restrictionTimeMs = subscribe.hasRestrictionTimeMs() ? subscribe.getRestrictionTimeMs() : Long.MAX_VALUE;
+        appliedSettings = new AppliedSettings(
+                subscribe.hasRestrictionTimeMs() ? subscribe.getRestrictionTimeMs() : Long.MAX_VALUE,
+                subscribe.getCompacts());
         partition = new TopicIdPartition(
                 TopicIds.fromProto(subscribe.getTopicId()),
                 subscribe.getPartition(),
@@ -141,11 +148,12 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
         activityNanos = context.scheduler().getNanoTime();
         FeedPosition start = subscribe.getPosition();
         buffer = new StreamBuffer(id, new LogPosition(start.getLeaderEpoch(), start.getOffset()), this::onInvalidBatch);
+        gate = new ChunkGate(context, buffer, this::onSettingsVerified);
         deliveredOffset = new DeliveredOffset(start.getOffset());
         writeMeter = new WriteMeter(context.reader(), partition, admission.getThrottle());
         history = new HistorySender(context, partition, subscribe, event -> {
             buffer.addEvent(event, buffer.getEndPosition());
-            sender.addReadyStream(this);
+            offerBuffer();
         });
         health = new StreamHealth(context.problems(), partition.topicPartition() + " to " + targetSite);
     }
@@ -211,6 +219,7 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
             return;
         }
         exportedTopic = topic;
+        gate.setTopic(topic);
         updateInspection();
         if (state == State.NOT_EXPORTED) {
             state = State.OPENING;
@@ -231,9 +240,8 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
         }
     }
 
-    /** Returns the time of the last restriction that the target has applied, or the maximum if it applies none. */
-    long getRestrictionTimeMs() {
-        return restrictionTimeMs;
+    AppliedSettings getAppliedSettings() {
+        return appliedSettings;
     }
 
     boolean isCopy() {
@@ -312,9 +320,9 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
         deliveredOffset.addBlock(buffer.getSentOffset(), sender.getSentCredit() + credit, sender.getReleasedCredit());
         admission.releaseBuffer(this, previousSize - buffer.getSize());
         backlog.onWritten(previousSize - buffer.getSize());
-        if (!buffer.isEmpty()) {
+        if (buffer.hasWritableEntry()) {
             current &= credit <= MAX_CURRENT_BYTES;
-            sender.addReadyStream(this);
+            offerBuffer();
         }
         requestFetchIfAllowed();
         return credit;
@@ -368,6 +376,7 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
         if (cursor != null
                 && chunk.nextPosition().offset() != buffer.getEndPosition().offset()) {
             size = buffer.addChunk(chunk, cursor.getCaughtUpNanos());
+            gate.examineChunk(chunk);
         }
         backlog.onFetched(
                 buffer.getSize(),
@@ -380,7 +389,7 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
                 && (!wasLagging || (size <= MAX_CURRENT_BYTES && offsetCount <= MAX_CURRENT_OFFSET_COUNT));
         writeMeter.recordChunk(size, offsetCount, chunk.lastStableOffset(), wasLagging || lagging);
         if (size > 0) {
-            sender.addReadyStream(this);
+            offerBuffer();
         }
         admission.onFetched(this, size);
         if (lagging || !hasCredit()) {
@@ -483,8 +492,27 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
 
     private void sendEvent(FeedEvent.Builder event, LogPosition nextPosition) {
         unvalidatedRecord = null;
+        gate.resetOffsets();
         buffer.addEvent(event, nextPosition);
-        sender.addReadyStream(this);
+        offerBuffer();
+    }
+
+    private void offerBuffer() {
+        if (buffer.hasWritableEntry()) {
+            sender.addReadyStream(this);
+        }
+    }
+
+    private void onSettingsVerified(boolean unchanged) {
+        if (unchanged) {
+            offerBuffer();
+            return;
+        }
+        admission.releaseBuffer(this, buffer.dropHeldEntries());
+        if (state != State.NOT_EXPORTED) {
+            stopReading();
+            scheduleReopening(CHANGED_SETTINGS_BACKOFF);
+        }
     }
 
     private void resolveStart(long timestampMs) {
@@ -535,8 +563,12 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
                 failure instanceof KafkaException error
                         ? error
                         : PartitionFaultException.logAndWrap(context.scheduler(), partition.topicPartition(), failure));
+        scheduleReopening(INVALID_BATCH_BACKOFF);
+    }
+
+    private void scheduleReopening(Duration delay) {
         state = State.OPENING;
-        pendingOpen = context.scheduler().schedule(INVALID_BATCH_BACKOFF, () -> history.startSending(this::openCursor));
+        pendingOpen = context.scheduler().schedule(delay, () -> history.startSending(this::openCursor));
     }
 
     private void stopReading() {
@@ -544,6 +576,7 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
         pendingOpen.cancel();
         history.stopSending();
         writeMeter.reset();
+        gate.resetOffsets();
         if (cursor != null) {
             cursor.cancel();
             cursor = null;

@@ -22,6 +22,7 @@ public record SourceContext(
         Scheduler scheduler,
         Executor compressionExecutor,
         LogReader reader,
+        SettingsVerifier settingsVerifier,
         CopyStates copies,
         ObservableValue<MirrorConfig> config,
         ObservableValue<TopicCatalog> catalog,

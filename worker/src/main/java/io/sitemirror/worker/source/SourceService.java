@@ -4,6 +4,7 @@ import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.kafka.KafkaClients;
 import io.sitemirror.worker.kafka.KafkaEventLoop;
 import io.sitemirror.worker.kafka.fetch.BrokerLogReader;
+import io.sitemirror.worker.kafka.metadata.BrokerSettingsReader;
 import io.sitemirror.worker.link.Transport;
 import io.sitemirror.worker.offsetsync.OriginHistories;
 import io.sitemirror.worker.runtime.Cancellable;
@@ -73,6 +74,7 @@ public final class SourceService implements AutoCloseable {
                 eventLoop,
                 compressionExecutor,
                 new BrokerLogReader(eventLoop, FETCH_INTERVAL),
+                new SettingsVerifier(eventLoop, new BrokerSettingsReader(eventLoop.getBrokerClient())),
                 copies,
                 config,
                 catalog,

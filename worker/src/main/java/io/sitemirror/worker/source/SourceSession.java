@@ -124,7 +124,7 @@ final class SourceSession {
         TopicCatalog catalog = context.catalog().get();
         OriginTopic topic = catalog.exportedTopics().get(stream.getTopic());
         boolean served = context.config().get().hasFlow(context.site(), targetSite, stream.getTopic())
-                && (topic == null || !lacksRestriction(stream, topic));
+                && (topic == null || admitsRecords(stream, topic));
         stream.applyCatalog(served ? catalog : TopicCatalog.NOT_LOADED);
     }
 
@@ -143,7 +143,7 @@ final class SourceSession {
                 && copy.origin().site().equals(targetSite) == (inquiry != null)
                 && TopicNames.isCopiedTo(context.config().get(), receiver, copy.origin())) {
             stream.setPriority(getPriority(copy.origin().name(), priorityCache));
-            if (inquiry == null && lacksRestriction(stream, copy.origin())) {
+            if (inquiry == null && !admitsRecords(stream, copy.origin())) {
                 stream.onCopyEnd(true);
             } else {
                 stream.applyCopy(copy);
@@ -153,10 +153,9 @@ final class SourceSession {
         }
     }
 
-    /** Returns whether the target may still admit a reader that the origin of {@code topic} has excluded. */
-    private boolean lacksRestriction(OutboundStream stream, OriginTopic topic) {
-        return stream.getRestrictionTimeMs() < topic.getRestrictionTimeMs()
-                && !context.config().get().replication().isAclExempt(topic.name());
+    private boolean admitsRecords(OutboundStream stream, OriginTopic topic) {
+        return stream.getAppliedSettings()
+                .admitsRecords(topic, context.config().get().replication().isAclExempt(topic.name()));
     }
 
     private void forwardInquiry(OutboundStream stream, CopyRequest.Inquiry inquiry) {

@@ -33,6 +33,11 @@ final class StreamBuffer {
     private LogPosition sentPosition;
     private long caughtUpNanos = Long.MIN_VALUE;
     private long size;
+    private long addedEntryCount;
+
+    /** So many of the last entries may not be written yet. */
+    private int heldEntryCount;
+
     private int batchIndex;
     private boolean inspectsRecords;
     private @Nullable RecordIterator openRecords;
@@ -51,6 +56,37 @@ final class StreamBuffer {
 
     boolean isEmpty() {
         return entries.isEmpty();
+    }
+
+    boolean hasWritableEntry() {
+        return entries.size() > heldEntryCount;
+    }
+
+    boolean hasHeldEntries() {
+        return heldEntryCount > 0;
+    }
+
+    long getAddedEntryCount() {
+        return addedEntryCount;
+    }
+
+    /** Keeps the last entry, and all that follow it, from being written. */
+    void holdLastEntry() {
+        heldEntryCount = Math.max(heldEntryCount, 1);
+    }
+
+    /** Releases the entries that were present when {@link #getAddedEntryCount} returned {@code entryCount}. */
+    void releaseEntries(long entryCount) {
+        heldEntryCount = (int) Math.min(heldEntryCount, addedEntryCount - entryCount);
+    }
+
+    /** Removes the held entries, and returns their size. */
+    long dropHeldEntries() {
+        long previousSize = size;
+        for (; heldEntryCount > 0; heldEntryCount--) {
+            size -= entries.removeLast() instanceof ChunkEntry entry ? entry.size() : 0;
+        }
+        return previousSize - size;
     }
 
     boolean hasOpenBatch() {
@@ -86,13 +122,13 @@ final class StreamBuffer {
         for (LogBatch batch : chunk.batches()) {
             chunkSize += BATCH_OVERHEAD + batch.size();
         }
-        entries.add(new ChunkEntry(chunk, chunkSize, cursorCaughtUpNanos));
+        addEntry(new ChunkEntry(chunk, chunkSize, cursorCaughtUpNanos));
         size += chunkSize;
         return chunkSize;
     }
 
     void addEvent(FeedEvent.Builder event, LogPosition nextPosition) {
-        entries.add(new EventEntry(event.setStreamId(streamId).build(), nextPosition));
+        addEntry(new EventEntry(event.setStreamId(streamId).build(), nextPosition));
     }
 
     /** Writes the next event, or one block of consecutive chunks, and returns the credit consumed. */
@@ -109,8 +145,15 @@ final class StreamBuffer {
     void clear() {
         closeRecords();
         entries.clear();
+        heldEntryCount = 0;
         batchIndex = 0;
         size = 0;
+    }
+
+    private void addEntry(Entry entry) {
+        entries.add(entry);
+        addedEntryCount++;
+        heldEntryCount += heldEntryCount > 0 ? 1 : 0;
     }
 
     private int writeBlock(PayloadWriter writer, LogChunk firstChunk) {
@@ -119,7 +162,7 @@ final class StreamBuffer {
         RuntimeException failure = null;
         writer.beginBlock(streamId, sentPosition, codec);
         try {
-            while (entries.peek() instanceof ChunkEntry entry) {
+            while (hasWritableEntry() && entries.peek() instanceof ChunkEntry entry) {
                 endOffset = entry.chunk().lastStableOffset();
                 if (!writeBatches(writer, entry.chunk().batches(), codec)) {
                     break;

@@ -107,6 +107,14 @@ public final class CopyRetention {
                 && !RetentionValues.isTrimmedValue(selectCompactionLagMs());
     }
 
+    /** Returns whether the origin is compacted, but an override or a pause decides on the compaction of the copy. */
+    public boolean ignoresOriginsCompaction() {
+        return inputs.origin().isCompacted()
+                && (inputs.overrides().containsKey(CLEANUP_POLICY_CONFIG)
+                        || inputs.overrides().containsKey(MIN_COMPACTION_LAG_MS_CONFIG)
+                        || RetentionValues.isTrimmedValue(selectCompactionLagMs()));
+    }
+
     /** Returns whether {@code configs} are those of {@link CopyLimits#withCompactionPaused}. */
     public static boolean isCompactionPaused(Map<String, String> configs) {
         return RetentionValues.isTrimmedValue(parseLimit(configs, MIN_COMPACTION_LAG_MS_CONFIG));

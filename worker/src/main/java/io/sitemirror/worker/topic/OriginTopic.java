@@ -15,10 +15,12 @@ public record OriginTopic(String site, String name, Uuid topicId, int partitionC
         return isCompactionPolicy(configs.getOrDefault(TopicConfig.CLEANUP_POLICY_CONFIG, ""));
     }
 
+    public boolean hasRestriction() {
+        return configs.containsKey(Restriction.CONFIG_NAME);
+    }
+
     public long getRestrictionTimeMs() {
-        return configs.containsKey(Restriction.CONFIG_NAME)
-                ? Restriction.fromConfigs(configs).timeMs()
-                : 0;
+        return hasRestriction() ? Restriction.fromConfigs(configs).timeMs() : 0;
     }
 
     public boolean isTiered() {

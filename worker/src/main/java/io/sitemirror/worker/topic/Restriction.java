@@ -9,7 +9,7 @@ import org.apache.commons.lang3.math.NumberUtils;
  * decision on who may read the copy. No site sends records to a target that has stored an earlier {@code timeMs}.
  *
  * @param timeMs when a principal last lost its access to the topic, by the origin's clock; 0 if none has
- * @param aclDigest identifies the ACLs that the origin has examined
+ * @param aclDigest identifies the policy and the ACLs that the origin has examined; empty without an authorizer
  */
 public record Restriction(long timeMs, String aclDigest) {
     static final String CONFIG_NAME = "sitemirror.restriction";
@@ -18,6 +18,18 @@ public record Restriction(long timeMs, String aclDigest) {
         String value = configs.getOrDefault(CONFIG_NAME, "");
         return new Restriction(
                 NumberUtils.toLong(StringUtils.substringBefore(value, '/')), StringUtils.substringAfter(value, '/'));
+    }
+
+    /** Returns the value of {@link #aclDigest} for {@code topic}. */
+    public static String computeDigest(TopicAccess access, String topic) {
+        return access.getPolicy() == AclPolicy.NO_AUTHORIZER
+                ? ""
+                : access.getPolicy() + ":" + access.computeEntryDigest(topic);
+    }
+
+    /** Returns whether the examined ACLs had this result of {@link TopicAccess#computeEntryDigest}. */
+    public boolean hasEntryDigest(String entryDigest) {
+        return StringUtils.substringAfter(aclDigest, ':').equals(entryDigest);
     }
 
     public Map<String, String> addToConfigs(Map<String, String> configs) {

@@ -69,6 +69,17 @@ public final class TopicAccess {
         return !new Rules(topic).matches.isEmpty();
     }
 
+    /** Returns whether an ACL that matches {@code topic} has exactly {@code principal}. */
+    public boolean namesPrincipal(String topic, String principal) {
+        return new Rules(topic).matches.stream().anyMatch(entries -> entries.containsKey(principal));
+    }
+
+    /** Returns whether {@code principal} may read {@code topic} from some host. */
+    public boolean mayRead(String topic, String principal) {
+        Rules rules = new Rules(topic);
+        return rules.listHosts(principal).anyMatch(host -> rules.isAllowed(principal, host, AclOperation.READ));
+    }
+
     /** Returns the principals that may read {@code topic} here from a host from which they may not read {@code otherTopic} in {@code other}. */
     public Set<String> findAdditionalReaders(String topic, TopicAccess other, String otherTopic) {
         Rules rules = new Rules(topic);
@@ -83,8 +94,8 @@ public final class TopicAccess {
                 .collect(Collectors.toCollection(TreeSet::new));
     }
 
-    /** Returns a text that changes with the policy and with each ACL that matches {@code topic}. */
-    public String computeDigest(String topic) {
+    /** Returns a text that changes with each ACL that matches {@code topic}. */
+    public String computeEntryDigest(String topic) {
         String entries = new Rules(topic)
                 .matches.stream()
                         .flatMap(byPrincipal -> byPrincipal.values().stream())
@@ -97,8 +108,7 @@ public final class TopicAccess {
                                 entry.permissionType().name()))
                         .sorted()
                         .collect(Collectors.joining("\n"));
-        return Long.toHexString(
-                UUID.nameUUIDFromBytes((policy + entries).getBytes(UTF_8)).getLeastSignificantBits());
+        return Long.toHexString(UUID.nameUUIDFromBytes(entries.getBytes(UTF_8)).getLeastSignificantBits());
     }
 
     /** Returns the principals that may write to {@code topic} from some host. */

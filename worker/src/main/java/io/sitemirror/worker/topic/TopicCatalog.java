@@ -28,9 +28,13 @@ public record TopicCatalog(
                 : null;
     }
 
-    /** Returns the time of the last {@link Restriction} that this site has applied to its copy of {@code partition}. */
-    public long getRestrictionTimeMs(OriginPartition partition) {
+    /** Returns what this site has applied to its copy of {@code partition}. */
+    public AppliedSettings getAppliedSettings(OriginPartition partition) {
         RemoteTopic copy = remoteTopics.get(OriginPartition.getRemoteTopicName(partition.site(), partition.topic()));
-        return copy == null ? 0 : copy.origin().getRestrictionTimeMs();
+        return copy == null
+                ? AppliedSettings.NONE
+                : new AppliedSettings(
+                        copy.origin().getRestrictionTimeMs(),
+                        copy.origin().isCompacted() && !copy.history().compactionPaused());
     }
 }

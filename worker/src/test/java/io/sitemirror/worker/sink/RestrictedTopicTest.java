@@ -24,7 +24,7 @@ class RestrictedTopicTest {
         sites.isolate(sites.harbor);
         OriginTopic topic = sites.north.catalog.get().exportedTopics().get(ThreeSiteFixture.TOPIC);
         OriginTopic restricted = new OriginTopic(
-                "north", topic.name(), topic.topicId(), 1, new Restriction(1, "a").addToConfigs(topic.configs()));
+                "north", topic.name(), topic.topicId(), 1, new Restriction(1, "").addToConfigs(topic.configs()));
         sites.north.catalog.set(new TopicCatalog(true, Map.of(topic.name(), restricted), Map.of(), Map.of()));
         sites.east.receiveTopicList();
         sites.advanceMillis(1_000);

@@ -17,6 +17,8 @@ import io.sitemirror.worker.offsetsync.SimulatedOffsetSyncs;
 import io.sitemirror.worker.proto.FeedEvent;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.source.CopyStates;
+import io.sitemirror.worker.source.SettingsVerifier;
+import io.sitemirror.worker.source.SimulatedSettingsReader;
 import io.sitemirror.worker.source.SourceContext;
 import io.sitemirror.worker.source.SourceServer;
 import io.sitemirror.worker.status.Problem;
@@ -132,6 +134,7 @@ final class ThreeSiteFixture implements AutoCloseable {
         final ObservableValue<TopicCatalog> catalog = new ObservableValue<>(TopicCatalog.NOT_LOADED);
         final ObservableValue<MirrorConfig> config = new ObservableValue<>(CONFIG);
         final ProblemRegistry problems = new ProblemRegistry();
+        final SimulatedSettingsReader.Settings brokerSettings = new SimulatedSettingsReader.Settings();
         final Worker[] workers;
         private final long createdMs = simulation.getCurrentTimeMillis();
         private int generation;
@@ -257,13 +260,14 @@ final class ThreeSiteFixture implements AutoCloseable {
             }
             CopyStates copies = new CopyStates(process);
             LinkFeed feed = LinkFeed.start(name, process, transport, membership.getAssignments(), problems);
-            catalog.subscribe(process, current -> feed.setRestrictionTimes(current::getRestrictionTimeMs));
+            catalog.subscribe(process, current -> feed.setAppliedSettings(current::getAppliedSettings));
             SourceServer server = SourceServer.start(
                     new SourceContext(
                             name,
                             process,
                             process,
                             cluster.createLogReader(process),
+                            new SettingsVerifier(process, new SimulatedSettingsReader(process, brokerSettings)),
                             copies,
                             config,
                             catalog,

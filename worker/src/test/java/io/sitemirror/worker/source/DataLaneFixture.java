@@ -189,6 +189,8 @@ public final class DataLaneFixture implements AutoCloseable {
                         process,
                         job -> process.schedule(COMPRESSION_TIME, job),
                         reader,
+                        new SettingsVerifier(
+                                process, new SimulatedSettingsReader(process, new SimulatedSettingsReader.Settings())),
                         new CopyStates(process),
                         config,
                         catalog,

@@ -62,6 +62,7 @@ final class CatalogCodec {
                     .setCreatedMs(topic.history().createdMs())
                     .setReplacedMs(topic.history().replacedMs())
                     .setCompactionEndedMs(topic.history().compactionEndedMs())
+                    .setCompactionPaused(topic.history().compactionPaused())
                     .setLateStart(topic.history().lateStart());
         } else if (entry instanceof Adoption adoption) {
             message.setAdoption(encodeAdoption(adoption));
@@ -146,7 +147,8 @@ final class CatalogCodec {
                                 copy.getCreatedMs(),
                                 copy.getLateStart(),
                                 copy.getReplacedMs(),
-                                copy.getCompactionEndedMs())));
+                                copy.getCompactionEndedMs(),
+                                copy.getCompactionPaused())));
             }
             case ADOPTION -> decodeAdoption(message.getAdoption());
             case IMPORTED_ACL ->

@@ -3,6 +3,7 @@ package io.sitemirror.worker.topic.reconcile;
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.worker.topic.AclPolicy;
 import io.sitemirror.worker.topic.OriginTopic;
+import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicAccess;
 import io.sitemirror.worker.topic.admin.TopicAdmin;
 import io.sitemirror.worker.topic.catalog.CatalogEntry.Copy;
@@ -129,6 +130,7 @@ final class AclReconciler {
         Set<AclBinding> existingAcls = authorization.acls();
         Map<AclBinding, ImportedAcl> importedAcls = getImportedAcls();
         Map<AclBinding, ImportedAcl> expectedAcls = findExpectedAcls(exports, importedAcls);
+        exports.keySet().forEach(site -> addDerivedDenials(site, exports, existingAcls, importedAcls, expectedAcls));
         expectedAcls.keySet().removeIf(acl -> existingAcls.contains(acl) && !importedAcls.containsKey(acl));
         boolean alterable = authorization.alterable();
         if (!isSyncEnabled() && !expectedAcls.isEmpty()) {
@@ -192,6 +194,42 @@ final class AclReconciler {
                 localAcls);
     }
 
+    /** Adds the denials of {@link RevokedReaders} for the copies from {@code site} to {@code expectedAcls}. */
+    private void addDerivedDenials(
+            String site,
+            Map<String, SiteExports> exports,
+            Set<AclBinding> existingAcls,
+            Map<AclBinding, ImportedAcl> importedAcls,
+            Map<AclBinding, ImportedAcl> expectedAcls) {
+        SiteExports siteExports = exports.getOrDefault(site, SiteExports.EMPTY);
+        List<RemoteTopic> copies = context.store().getCatalog().get().remoteTopics().values().stream()
+                .filter(copy -> copy.origin().site().equals(site)
+                        && !context.config()
+                                .get()
+                                .replication()
+                                .isAclExempt(copy.origin().name()))
+                .toList();
+        Set<AclBinding> obsoleteDenials = importedAcls.values().stream()
+                .filter(entry -> entry.originSite().equals(site)
+                        && isTopicDenial(entry.binding())
+                        && !expectedAcls.containsKey(entry.binding())
+                        && isRevocable(entry, exports))
+                .map(ImportedAcl::binding)
+                .collect(Collectors.toSet());
+        RevokedReaders.findDenials(
+                        siteExports,
+                        copies,
+                        obsoleteDenials,
+                        () -> Stream.concat(
+                                        existingAcls.stream().filter(acl -> !importedAcls.containsKey(acl)),
+                                        expectedAcls.keySet().stream().filter(AclReconciler::isDenial))
+                                .collect(Collectors.toSet()))
+                .stream()
+                .filter(denial -> !isWorkerPrincipal(denial.entry().principal()))
+                .forEach(denial -> expectedAcls.put(
+                        denial, new ImportedAcl(site, denial, Set.of(), Map.of(site, getListId(denial, siteExports)))));
+    }
+
     private List<ImportedAcl> findOwnGrants(
             Map<String, SiteExports> exports,
             Collection<ImportedAcl> expectedAcls,
@@ -215,8 +253,11 @@ final class AclReconciler {
         String principal = denial.entry().principal();
         return (policy == AclPolicy.DENY_BY_DEFAULT || WorkerGrants.isCovered(denial.pattern(), restricted))
                 && !principal.equals(TopicAccess.ANY_PRINCIPAL)
-                && !principal.equals(
-                        Objects.requireNonNullElse(findWorkerPrincipal(), KafkaPrincipal.ANONYMOUS.toString()));
+                && !isWorkerPrincipal(principal);
+    }
+
+    private boolean isWorkerPrincipal(String principal) {
+        return principal.equals(Objects.requireNonNullElse(findWorkerPrincipal(), KafkaPrincipal.ANONYMOUS.toString()));
     }
 
     private boolean isSyncEnabled() {

@@ -84,6 +84,7 @@ final class CopyAdmission {
             // An origin that reports its policy has read its ACLs, and only failed to send them in this cycle.
             return (originExports != null && originExports.aclPolicy() == AclPolicy.UNKNOWN)
                             || wasWithheld(origin, originExports != null)
+                            || hasUnexaminedRestriction(origin)
                     ? Optional.of(createProblem(
                             origin,
                             "the ACLs of site " + origin.site() + " are unknown.",
@@ -166,6 +167,11 @@ final class CopyAdmission {
         return (stored != null && stored.topic().aclsMissing())
                 || (originAnswers
                         && !context.store().getCatalog().get().remoteTopics().containsKey(getCopyName(origin)));
+    }
+
+    private boolean hasUnexaminedRestriction(OriginTopic origin) {
+        CatalogEntry.Copy stored = context.store().getState().getCopy(getCopyName(origin));
+        return stored != null && stored.topic().origin().getRestrictionTimeMs() < origin.getRestrictionTimeMs();
     }
 
     private Problem createProblem(OriginTopic origin, String reason, String fix) {

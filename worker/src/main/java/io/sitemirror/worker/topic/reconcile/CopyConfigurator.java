@@ -128,6 +128,11 @@ final class CopyConfigurator {
         return messageLimits;
     }
 
+    /** Returns whether a copy that {@link #updateConfigs} has returned ignores the compaction of its origin. */
+    boolean isCompactionPaused(String name) {
+        return getDerivation(name).retention().ignoresOriginsCompaction();
+    }
+
     /** Returns false, and reports why, if {@code copy} needs its failed update before it receives further records. */
     boolean admitOutdatedCopy(String name, ExistingCopy copy) {
         OriginTopic followed = copy.storedOrigin();

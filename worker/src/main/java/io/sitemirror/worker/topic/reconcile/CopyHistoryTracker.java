@@ -101,7 +101,9 @@ final class CopyHistoryTracker {
                                 .withHistory(
                                         addLateStart(state, copy.topic(), getHistory(state, copiedSites, copy.topic()))
                                                 .withReplacementTime(getReplacementTime(state, copy.topic(), nowMs))
-                                                .withCompactionEnd(getCompactionEnd(state, copy.topic(), nowMs))))
+                                                .withCompactionEnd(getCompactionEnd(state, copy.topic(), nowMs))
+                                                .withCompactionPaused(
+                                                        copy.topic().history().compactionPaused())))
                         : entry)
                 .toList();
     }

@@ -102,8 +102,14 @@ final class CopyReconciler {
                 entries.add(Copy.createReservation(expected.origin(), true));
             } else if (stored != null && !expected.exported()) {
                 logUnlimitedOrphan(stored);
-                entries.add(Copy.create(
-                        expected.origin(), stored.topicId(), stored.partitionCount(), stored.maxMessageBytes(), false));
+                entries.add(setCompactionPaused(
+                        Copy.create(
+                                expected.origin(),
+                                stored.topicId(),
+                                stored.partitionCount(),
+                                stored.maxMessageBytes(),
+                                false),
+                        stored.history().compactionPaused()));
                 if (context.copyLimits()
                                 .apply(stored.topicId(), stored.origin())
                                 .retentionMs()
@@ -331,8 +337,9 @@ final class CopyReconciler {
             }
             RemoteTopic stored = findWritableCopy(state, name);
             if (messageLimits.containsKey(name)) {
-                entries.add(
-                        Copy.create(origin, local.topicId(), local.partitionCount(), messageLimits.get(name), true));
+                entries.add(setCompactionPaused(
+                        Copy.create(origin, local.topicId(), local.partitionCount(), messageLimits.get(name), true),
+                        configurator.isCompactionPaused(name)));
             } else if (stored != null && !configurator.admitOutdatedCopy(name, copy)) {
                 // The former origin stays in the catalog, so that a new leader withholds the copy too.
                 entries.add(new Copy(stored.withAclsMissing(true)));
@@ -344,6 +351,10 @@ final class CopyReconciler {
             }
         });
         return entries;
+    }
+
+    private static Copy setCompactionPaused(Copy copy, boolean paused) {
+        return new Copy(copy.topic().withHistory(copy.topic().history().withCompactionPaused(paused)));
     }
 
     private void createInBatches(Map<String, OriginTopic> origins) {

@@ -1,6 +1,5 @@
 package io.sitemirror.worker.topic.reconcile;
 
-import io.sitemirror.worker.topic.AclPolicy;
 import io.sitemirror.worker.topic.Restriction;
 import io.sitemirror.worker.topic.TopicAccess;
 import java.util.HashMap;
@@ -15,15 +14,12 @@ final class RestrictionTracker {
     private @Nullable TopicAccess access;
     private boolean aclsKnown;
 
-    /** Takes the ACLs that this cycle exports. */
+    /** Takes all ACLs of this cycle, because the source compares the digest with an unfiltered listing. */
     void updateAcls(AclReconciler.Result acls) {
         aclsKnown = !acls.unreadable();
-        if (aclsKnown
-                && (access == null
-                        || !access.hasSameRules(
-                                acls.policy(), acls.exportedAcls().orElse(Set.of())))) {
+        if (aclsKnown && (access == null || !access.hasSameRules(acls.policy(), acls.localAcls()))) {
             previousAccess = access;
-            access = new TopicAccess(acls.policy(), acls.exportedAcls().orElse(Set.of()));
+            access = new TopicAccess(acls.policy(), acls.localAcls());
             digestsByTopic.clear();
         }
     }
@@ -38,7 +34,7 @@ final class RestrictionTracker {
         if (!aclsKnown || current == null) {
             return stored != null ? stored : new Restriction(0, "");
         }
-        String digest = digestsByTopic.computeIfAbsent(topic, name -> computeDigest(current, name));
+        String digest = digestsByTopic.computeIfAbsent(topic, name -> Restriction.computeDigest(current, name));
         if (stored == null) {
             return new Restriction(0, digest);
         }
@@ -46,13 +42,9 @@ final class RestrictionTracker {
             return stored;
         }
         boolean onlyExtended = previousAccess != null
-                && computeDigest(previousAccess, topic).equals(stored.aclDigest())
+                && Restriction.computeDigest(previousAccess, topic).equals(stored.aclDigest())
                 && previousAccess.findAdditionalReaders(topic, current, topic).isEmpty();
         return new Restriction(
                 onlyExtended ? stored.timeMs() : Math.max(stored.timeMs() + 1, System.currentTimeMillis()), digest);
-    }
-
-    private static String computeDigest(TopicAccess access, String topic) {
-        return access.getPolicy() == AclPolicy.NO_AUTHORIZER ? "" : access.computeDigest(topic);
     }
 }

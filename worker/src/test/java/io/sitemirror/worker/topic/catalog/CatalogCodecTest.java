@@ -59,7 +59,7 @@ class CatalogCodecTest {
                 new CatalogEntry.Copy(CatalogEntry.Copy.create(ORDERS, new Uuid(3, 4), 13, 1_000, true)
                         .topic()
                         .withAclsMissing(true)
-                        .withHistory(new CopyHistory(true, 2, 3, true, 4, 5))),
+                        .withHistory(new CopyHistory(true, 2, 3, true, 4, 5, true))),
                 new CatalogEntry.ImportedAcl("north", ACL, Set.of("east"), Map.of()),
                 new CatalogEntry.ImportedAcl("north", ACL, Set.of(), Map.of("north", "catalog-id")))) {
             assertThat(CatalogCodec.decodeEntry(CatalogCodec.encodeEntry(entry)))

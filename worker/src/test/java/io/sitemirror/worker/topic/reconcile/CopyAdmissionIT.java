@@ -9,6 +9,9 @@ import static org.apache.kafka.common.resource.ResourceType.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.sitemirror.worker.kafka.KafkaEventLoop;
+import io.sitemirror.worker.kafka.metadata.BrokerSettingsReader;
+import io.sitemirror.worker.source.SettingsVerifier;
 import io.sitemirror.worker.status.Problem;
 import io.sitemirror.worker.testing.TestConfigs;
 import io.sitemirror.worker.topic.AclPolicy;
@@ -23,6 +26,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
@@ -93,6 +98,69 @@ class CopyAdmissionIT {
 
         harbor.config.set(TestConfigs.createThreeSites("replication: {acl-exempt-topics: [salaries]}"));
         waitForCopying("north.salaries");
+    }
+
+    @Test
+    void deniesAPrincipalThatHasLostItsGrantUntilTheOriginAllowsItAgain() {
+        grantLocally("north.invoices", "leaver");
+        AclBinding grant = createAcl(TOPIC, "invoices", "leaver", ALLOW, READ);
+        exportRestrictedTopic("invoices", 0, grant);
+        waitForCopying("north.invoices");
+
+        AclBinding denial = createAcl(TOPIC, "north.invoices", "leaver", DENY, READ);
+        exportRestrictedTopic("invoices", 1);
+        harbor.runCyclesUntil(() -> assertThat(describeAcls()).contains(denial));
+        harbor.replaceLeader();
+        assertThat(harbor.reconcileAcls().localAcls()).contains(denial);
+        waitForCopying("north.invoices");
+        assertThat(describeAcls()).contains(denial);
+
+        exportRestrictedTopic("invoices", 1, grant);
+        harbor.runCyclesUntil(() -> assertThat(describeAcls()).doesNotContain(denial));
+    }
+
+    @Test
+    void keepsADenialThatItsOriginDeletesTogetherWithTheGrant() {
+        grantLocally("north.reviews", "guest");
+        AclBinding denial = createAcl(TOPIC, "north.reviews", "guest", DENY, READ);
+        exportRestrictedTopic(
+                "reviews",
+                0,
+                createAcl(TOPIC, "*", "guest", ALLOW, READ),
+                createAcl(TOPIC, "reviews", "guest", DENY, READ));
+        waitForCopying("north.reviews");
+
+        exportRestrictedTopic("reviews", 0);
+        harbor.reconcileAcls();
+        waitForCopying("north.reviews");
+
+        assertThat(describeAcls()).contains(denial);
+        assertThat(harbor.getCatalog().remoteTopics().get("north.reviews").aclsMissing())
+                .isFalse();
+    }
+
+    @Test
+    void withholdsATopicWhoseRestrictionArrivesWithoutTheAcls() {
+        exportRestrictedTopic("quotes", 0, createAcl(TOPIC, "quotes", "*", ALLOW, READ));
+        waitForCopying("north.quotes");
+
+        exportRestrictedTopic("quotes", 1);
+        harbor.exports.computeIfPresent(
+                "north",
+                (site, exports) -> new SiteExports(
+                        exports.topics(),
+                        Set.of(),
+                        false,
+                        false,
+                        Map.of(),
+                        "",
+                        true,
+                        Set.of(),
+                        List.of(),
+                        List.of(),
+                        exports.aclPolicy()));
+
+        waitForRefusal("north.quotes", "are unknown");
     }
 
     @Test
@@ -179,6 +247,35 @@ class CopyAdmissionIT {
                 .all());
 
         assertThat(waitForRestriction("ledger", extended.aclDigest()).timeMs()).isGreaterThan(first.timeMs());
+    }
+
+    @Test
+    void sourceDetectsAChangeOfAclsOrCompactionWithoutTheLeader() {
+        grantLocally("accounts", "teller");
+        harbor.createTopic("accounts", 1);
+        harbor.setConfigs("accounts", Map.of("cleanup.policy", "compact"));
+        try (KafkaEventLoop eventLoop = harbor.clients.startEventLoop("source")) {
+            SettingsVerifier verifier =
+                    new SettingsVerifier(eventLoop, new BrokerSettingsReader(eventLoop.getBrokerClient()));
+            BooleanSupplier isUnchanged = () -> {
+                OriginTopic topic = harbor.getCatalog().exportedTopics().get("accounts");
+                CompletableFuture<Boolean> result = new CompletableFuture<>();
+                eventLoop.execute(() -> verifier.verifySettings(topic, name -> false, result::complete));
+                return result.join();
+            };
+            waitForRestriction("accounts", "");
+            assertThat(isUnchanged.getAsBoolean()).isTrue();
+
+            AclBinding denial = createAcl(TOPIC, "accounts", "teller", DENY, READ);
+            getResult(harbor.admin.createAcls(List.of(denial)).all());
+            await().atMost(ReconcilerFixture.TIMEOUT).until(() -> describeAcls().contains(denial));
+            assertThat(isUnchanged.getAsBoolean()).isFalse();
+            harbor.runCyclesUntil(() -> assertThat(isUnchanged.getAsBoolean()).isTrue());
+
+            harbor.setConfigs("accounts", Map.of("cleanup.policy", "delete"));
+            assertThat(isUnchanged.getAsBoolean()).isFalse();
+            harbor.runCyclesUntil(() -> assertThat(isUnchanged.getAsBoolean()).isTrue());
+        }
     }
 
     @Test
@@ -274,7 +371,17 @@ class CopyAdmissionIT {
     }
 
     private OriginTopic exportTopic(String name, AclPolicy policy, AclBinding... acls) {
-        OriginTopic origin = new OriginTopic("north", name, new Uuid(1, name.hashCode()), 1, Map.of());
+        return exportTopic(name, Map.of(), policy, acls);
+    }
+
+    private void exportRestrictedTopic(String name, long restrictionTimeMs, AclBinding... acls) {
+        Map<String, String> configs =
+                new Restriction(restrictionTimeMs, "digest").addToConfigs(Map.of("cleanup.policy", "delete"));
+        exportTopic(name, configs, AclPolicy.DENY_BY_DEFAULT, acls);
+    }
+
+    private OriginTopic exportTopic(String name, Map<String, String> configs, AclPolicy policy, AclBinding... acls) {
+        OriginTopic origin = new OriginTopic("north", name, new Uuid(1, name.hashCode()), 1, configs);
         harbor.exports.put(
                 "north",
                 new SiteExports(
