@@ -25,7 +25,7 @@ A timeout of `DescribeAcls` fails the whole cycle. Formerly it counted as unread
 **What remains.**
 
 - Superusers, and rules outside Kafka's ACLs, are invisible.
-- A grant or denial that is added later takes one cycle to pause the copy, and without Alter the copied records stay readable. The problem names them. Only an ACL or a deletion ends that access:
+- A grant that is added at the target takes one cycle to pause the copy. Without Alter, the records from before a restriction stay readable. The problem names them. Only an ACL or a deletion ends that access:
   the workers may not create the first, and the second would destroy records that the origin holds. Nothing announces the restriction when the records are copied.
 - An origin of `023d4171` reports no policy, so its topics are copied as before.
 
@@ -36,11 +36,49 @@ An independent test restricted a mirrored topic during a cut, and then wrote 100
 | Option | Result |
 |---|---|
 | Withhold every copy while its origin's ACLs are not current | No fill between survivors on any cluster with an authorizer |
-| Send a record only after an ACL listing that began after its write | Closes the last cycle too, but adds that cycle and a round trip to the lag of every record |
+| Send a record only after the leader's next ACL listing | Closes the last cycle too, but adds that cycle and a round trip to the lag of every record |
 | One version for all ACLs of a site | One change would stop the fill of all topics |
 | A time per topic, raised only when a principal loses access, which each subscription carries (chosen) | Only the restricted topic waits. It is stored as one more config of the origin topic, which `023d4171` drops. |
 
 A new leader has no former ACLs to compare, so it takes any change that it did not see for a restriction. Tests: `RestrictedTopicTest`, `CopyAdmissionIT`.
+
+## Records of the last cycle
+
+Records that followed a restriction were still copied until the origin's leader noticed it. A removed Allow then only paused the copy, so they stayed readable for good.
+
+| Option | Result |
+|---|---|
+| Delay each record by the leader's cycle | 1 to 3 s of lag |
+| Poll the ACLs faster | Narrows the window, and proves nothing |
+| Use the end of the metadata log as a version | A controller appends a record every 500 ms in any case |
+| Ask each partition's leader | Exact for that broker, but 40 listings instead of one. Kafka promises no order between brokers, and a follower can serve the record too. |
+| **The sender lists the ACLs after each fetch** | `ChunkGate` holds a chunk in the stream's buffer, and `SettingsVerifier` compares a later listing with the digest in the catalog. |
+
+One listing serves all streams of a worker, at most every 5 ms and for a quarter of the time. It also covers all offsets up to the high watermark of the fetch, so a backlog waits once.
+After a difference the held chunks are dropped and fetched again, because they would otherwise fill the connection's buffer. A cluster without an authorizer has an empty digest, and no listing.
+The digest is computed from all ACLs, not from the exported ones: any difference between two filters would stop a topic for ever.
+
+A principal that has lost its grant now gets a denial on the copy (`RevokedReaders`). That differs from the rejected option above, which denied every principal that the origin does not allow. It needs
+a rise of the restriction time of the same topic ID, which a rebuild or an upgrade does not show. The same rule keeps a denial that the origin deletes together with the grant.
+
+The first build still leaked 100 of 100 records to a running consumer after a removed Allow. The target created the denial and released the records in one cycle, and a broker answers a fetch that already waits without authorizing it again.
+The copy now stays paused for another second, after which the leak did not recur. A fetch with a longer `fetch.max.wait.ms` gets that one response at the origin too.
+
+| Case, with Kafka's Java clients | Before | After |
+|---|---|---|
+| Of 100 records after a Deny, a running consumer of the copy receives (two topics) | 100, 100 | 0, 0 |
+| The same after a removed Allow | 100, 100 | 0, 0 |
+| A consumer that starts 6 s after the removed Allow receives, with one earlier record | 101, 101 | 0, 0 |
+| Median and 99th percentile of the lag with an authorizer and no ACL, ms | 11.4, 19 | 11.0, 148 |
+| The same for a compacted topic | 9.7, 19 | 10.5, 30 |
+| With 1,000 topic ACLs | 10.3, 22 | 13.5, 88 |
+| With 10,000 | 9.5, 21 | 74, 169 |
+
+These are single runs of a `small` testbed on three cores, with one partition at 140 records/s.
+The first version added 15 ms even without ACLs. A stream had one request at a time, and lookups had the fetches' interval of 10 ms, so each chunk missed a lookup. Each chunk now has its own request.
+Tests: `ChangedSettingsTest`, `CopyAdmissionIT`.
+
+**What remains.** The listing comes from one broker, so a change counts once every broker has applied it. A cluster that is restarted with its first authorizer is listed only after the leader has seen that.
 
 ## Internal topics
 
@@ -54,4 +92,4 @@ The same admission pauses all copies while `producer.id.expiration.ms` is below 
 
 **Tests.** `CopyAdmissionIT`, `TopicAccessTest`, `PrivateTopicsTest`. With the admission, the import and the name rules disabled, all 8 tests of the first failed.
 
-**Not measured.** Every leader now lists all ACLs in each cycle, also without `sync-acls`. The cost with many thousands of ACLs is unknown.
+**Not measured.** The cost of the leader's own listing of many thousands of ACLs, and that of the senders' listings on 40 brokers.

@@ -50,12 +50,16 @@ The same can happen with all links up, in the seconds until the change arrives.
 | Option | Verdict |
 |---|---|
 | Take the policy from the peer's list | The peer may not know it either. |
-| Confirm the policy after each fetch, before sending | Exact, but adds a `DescribeConfigs` to the path of every compacted record. Not built. |
+| **Confirm the policy after each fetch, before sending** | Built later; see below. |
 | `cleanup.policy=delete` while the origin is unknown | Kafka Connect and Streams check that policy when they start, which they do in exactly that outage. |
 | A permanent lag of `deletion-delay` | A changelog of 10 MB/s would hold 36 GB more. |
 | **An unlimited lag while the origin's list is not current, and 27 s otherwise** | The cleaner stops at the first dirty segment with a younger timestamp. A takeover's marker has the broker's time, so it protects a whole backlog until a restarted leader has acted. |
 
-What remains is a copy that receives records, but does not get the change before they are 27 s old. `verify` then fails.
+That alone left a copy that receives records, but does not get the change before they are 27 s old, by their timestamps. Now the sender [verifies](copy-access.md#records-of-the-last-cycle) the policy as it does the ACLs,
+and each subscription says whether the copy compacts. An origin or peer whose topic does not compact refuses such a subscription. A target that is cut off pauses its compaction, stores that in the catalog, and is then filled by its peer as before.
+Raising the restriction time instead would have stopped that fill. The median lag of a compacted topic rose from 9.7 to 10.5 ms, in single runs that also listed ACLs.
+
+The 27 s stay for an origin of 023d4171, and for one history that the subscription cannot show: the origin starts and stops compacting, and the target applies the start after it has received later records. That is open; `verify` fails.
 
 Before the change, a copy can remove a superseded record earlier than its origin does. That cannot be prevented: the lag is a config of the topic, an idle partition of the origin may never be cleaned, and waiting for it would leave
 every other partition uncompacted. The origin could have removed that record at any moment, so no consumer can rely on it.

@@ -77,3 +77,46 @@ This was by reading 3dfe155, including the orders of events in which one of the 
 | B claims epoch e. D fences with e+1, and its backfill batch is delayed. B starts e+2, and its scan ignores the lower epoch. | D's backfill ID is never fenced: a duplicate | Reproduced and corrected in f973c8f |
 | After a claim marker, an application forwards a later header of the same origin topic | A takeover reads the whole copy first | Open; costs time |
 | An application's commit marker at epoch 0 follows the stored tail, and its batch precedes it | Up to 256 `InitProducerId` requests and a delay of 10 s | Open; costs time |
+
+## State of each bug of 023d4171 in records, access and settings
+
+A bug is closed if, with default settings, it no longer happens, only repeats records, or is refused before any harm. Otherwise it needs a proof that none of these is possible.
+This table was made by reading the code and the names of the tests, not by breaking each fix again. A row that only delays needs neither.
+
+| Trigger | State | Evidence |
+|---|---|---|
+| A retention is raised during an outage | Fixed with the Delete ACL | `CopyTrimmerIT.deletesNothingWhileTheOriginIsDarkNorWhatItsRestoreBringsBack`, `TopicReconciliationIT.brokersExpireNoRecordOfACopyThatAnEarlierReleaseLimited` |
+| The same without that ACL, while the site has no worker | Proof | [copy-retention.md](copy-retention.md#why-no-design-holds-without-that-acl) |
+| A size-limited copy outgrows its factor | Fixed with the Delete ACL. **Open** without it, if a partition receives more than its whole size limit within one round and its records shrink. | `CopyTrimmerIT.followsTheLogStartAfterTheDelayAndAcrossAChangeOfLeader`; the same section |
+| A reader lags 7 days behind a tiered or repartition topic; an abandoned group unbounds a copy | Fixed | `TopicReconciliationIT.copiesOfTieredAndRepartitionTopicsKeepOldRecordsUnlessOverridden` |
+| An origin deletes records or a topic, and its copies keep them | Fixed; proof for a deleted topic without a time limit | `CopyTrimmerIT.copyOfADeletedOriginExpiresUnlessAnOperatorHasSetItsRetention`, [copy-retention.md](copy-retention.md#a-deleted-origin-without-a-time-limit) |
+| An origin stops compacting | Refused until the copy follows. **Open** if it had only just started to. | `ChangedSettingsTest`, [copy-retention.md](copy-retention.md#compaction) |
+| Tombstones expire before they are copied | Fixed, or refused above the heap's share. Proof for a key of a lost tail. **Open** for a very short `delete.retention.ms`, and for two lagging targets in turn. | `MissedTombstoneTest`, [missed-tombstones.md](bugs/missed-tombstones.md) |
+| An origin denies a principal | Fixed or refused | `CopyAdmissionIT.importsADenialBeforeItCreatesTheCopyAndNoGrant`, `withholdsATopicFromAPrincipalThatItsAllowListOmits` |
+| It does so later, or removes a grant | Fixed for later records, and with Alter for earlier ones. Proof without Alter. | `ChangedSettingsTest`, `RestrictedTopicTest`, `CopyAdmissionIT.deniesAPrincipalThatHasLostItsGrantUntilTheOriginAllowsItAgain`, [copy-access.md](copy-access.md#acls) |
+| The default filter copies `connect-configs`, `__` topics or a new internal topic of Kafka | Fixed | `CopyAdmissionIT.exportsInternalAndConnectTopicsOnlyWithAnEntryOfTheirOwn`, `PrivateTopicsTest`, `PrivateRecordTest` |
+| A topic is hidden from the workers | Reported, and no site counts as complete | `TopicReconciliationIT.reportsATopicThatTheWorkersMayNotDescribe` |
+| An application writes to a copy | The move is refused; proof for the write | `ForeignRecordInspectorTest`, [application-writes-to-copy.md](bugs/application-writes-to-copy.md) |
+| `verify` passes a copy that lacks retained records | Fixed | `CopyVerifierIT.namesRecordsThatOnlyTheCopyHasDeletedUnlessAnOverrideAllowsIt` |
+| `/ready` ignores groups that may skip | Fixed | `ReadinessTest.groupThatMaySkipRecordsNeedsAcceptance` |
+| A loss leaves `status` after an hour or a restart | Fixed | `IncidentLogIT` |
+| The checkpoint age is too low after a takeover | Fixed | `OpenTakeoverBugsTest.ageCoversADeferredCheckpointThatATakeoverHasLost` |
+| `check` passes a site outside every budget, an `include` without a match, one in-sync replica, small offsets segments, or a copy without room for the header | Fixed | `SettingsCheckTest` |
+| A schema ID has two meanings | `check` fails | `ClusterCheckIT.failsForEachUnsafeStateUntilItIsCorrected` |
+| The brokers' timeouts allow duplicates | Refused | `CopyAdmissionIT.copiesNothingWhileTheProducerExpirationIsTooShort` |
+| A worker with another file joins | Refused | `LocalConfigCheckTest` |
+| A partly written file exports more | Refused for every prefix of the file in effect. The other two cases equal a complete file, and refusing them would refuse every file of 023d4171. | `ConfigFileWatcherTest`, [start-on-truncated-config.md](bugs/start-on-truncated-config.md) |
+| A removed site's positions reach sites without its flow | Fixed, unless it was removed under 023d4171, which stored no flows | `FlowTargetsTest` |
+| Credentials are renewed in place; a wrong protocol | Fixed | `BrokerSecurityIT` |
+| Kafka's OAuth handler lacks a library | Fixed | `ReleaseArchiveIT` |
+| `convert-mm2` drops groups or the authentication, or refuses ordinary layouts | Fixed | `ConnectorConversionTest` |
+| An adoption fits both the same origin and a recreated one | Refused | `AdoptionAfterRecreationTest`, `CopyVerifierIT.namesARecordThatTheAdoptedOnesLack` |
+| A copy and its origin are deleted in quick succession | Fixed | `TopicReconciliationIT.copyThatIsDeletedShortlyBeforeItsOriginIsNotCreatedAgain` |
+| Brokers create `north.scans` at North, and it is copied | Fixed | `CopyAdmissionIT.exportsATopicWithTheNameOfItsOwnCopyOnlyOnceItHasARecord` |
+| A crashed worker's last records are deleted before their syncs | Only repeats, and needs an operator's deletion | `DeletedTailTest`, `CopyTrimmerIT.deletesNoRecordBeyondTheStoredMap` |
+| A deletion hides a copy's truncation | Fixed, unless an operator deletes records | `HiddenTruncationTest.losesNoRecord`, [deletion-hides-truncation.md](bugs/deletion-hides-truncation.md) |
+| A copy is replaced within 1 s | Only repeats a batch | `TopicReconciliationIT.autoCreatedReplacementOfACopyReceivesNoRecordAtOnce`, [batch-in-replaced-log.md](bugs/batch-in-replaced-log.md) |
+| The size margin of a tiered origin is too high | Fixed | `TopicReconciliationIT.recordSizeOmitsTheOffsetsInTieredStorage` |
+| `__consumer_offsets` is hidden; a quota throttles the workers or delays a batch | Named; the delayed batch is not sent | `TopicReconciliationIT.namesTheOffsetsTopicIfItMayNotBeDescribed`, `ClusterCheckIT.workerNamesAQuotaThatThrottlesIt`, `BrokerClientTest` |
+| A failed compression leaks native memory | Fixed | `BatchCompressorTest` |
+| A fence never completes; a record exceeds the heap's share; 200 codec changes; a pattern in the file backtracks; an import locks out anonymous workers | Still delay, and are [listed](../docs/known-issues.md) | |

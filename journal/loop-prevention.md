@@ -36,3 +36,5 @@ so that a power loss cannot keep the copy and lose its reservation.
 - The target applies the name rules again, so an origin with a wrong file cannot offer a site its own topics.
 - Two aliases of one cluster would copy each topic into its own cluster. The cluster stores its alias, so the second
   site's workers exit before they join the group.
+- A consumer that lists all names of `scans` makes North's brokers create `north.scans`, whose copy was `north.north.scans`. Excluding every
+  name with the site's own prefix would stop real topics, such as `north.pole`. `AliasTopics` withholds one only while it is empty and another name of the same topic exists.

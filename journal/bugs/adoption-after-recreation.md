@@ -64,5 +64,6 @@ The estimate above overlooked that an absence is harmless if the remote topic's 
 A lookup by timestamp keeps the ordinary search short.
 
 Two samples cannot show a difference between them. At first only [`verify`](../verify.md) did, after copying had resumed behind the hole. `PrefixComparison` now compares every record before the first append.
-It uses the record stream, so it stops at 100,000 offsets; a larger partition waits for the operator, who has `verify`. Giving the sink the digest service would spare that step, and was not built.
-The cost is that most production topics wait once, as does one whose remote topic has merely expired or compacted first.
+It uses the record stream, so it stops at 100,000 offsets; a larger partition first waited for the operator. `DigestPrefixAuditor` now runs the comparison of `verify` for it, which sends 33 bytes per record.
+The stream stays for small partitions, because an origin of 023d4171 has no such digests. Both sites read the whole partition before it continues, so `migration.resume` can end the audit; its speed on terabytes is unmeasured.
+A topic whose remote topic has merely expired or compacted first still waits for the operator.

@@ -45,6 +45,13 @@ The gap is missed if the lag is below 10 s. [docs/retention.md](../../docs/reten
 | The value was adopted, or precedes a lost tail | `CopyLayout`, which the trimmer already had, says whether it belongs to the origin's current history |
 | The origin has stopped compacting | The catalog stores when. A gap after an earlier record is still suspected. |
 | The key hashes exceed the budget | The scan is repeated for up to 16 shares of the keys. Blocking instead would stop a large transactional changelog at each takeover with backdated records. |
+| The tombstones exceed the budget, or 16 shares do | The partition is blocked before the gap. More heap repairs it completely, and passing the gap would use up the free offsets. |
+| A second old gap follows a scan closely | It was passed. Now it is scanned too, unless `delete.retention.ms` is shorter than two scans. |
 
-The others cannot be decided or refused. A value of a lost tail or a former topic was never the current topic's, so no tombstone of it was missed, and the copy may hold its only record.
-A `delete.retention.ms` below 10 s, or below the time of one read, also hides tombstones from the origin's own consumers. Pausing the partition would not remove the stale key, which is already in the copy.
+**What is left.**
+
+| Case | Why |
+|---|---|
+| The key's last value is in a lost tail or a former topic, or was adopted and is below the origin's log start | Undecidable. In one history the origin later wrote and deleted the key, and its cleaner removed both; in the other, it wrote and superseded another key at those offsets. All logs are equal. The first needs a tombstone, and in the second that would destroy the only record. No refusal precedes the harm: the origin removes the tombstone while the target is cut off, and a pause leaves the same value in the copy. |
+| `delete.retention.ms` is below 10 s, or shorter than two scans | Kafka gives no reader a valid snapshot if its read outlasts that time. Scanning at every gap would be right, but a transactional topic has gaps all the time, and would never catch up again. This is a trade-off, not a proof. |
+| A peer missed the tombstone without having had the value, and then fills a target that has the value | Open. Both targets must lag by more than `delete.retention.ms`, in turn. A scan of the peer's copy could decide it, and was not built. |

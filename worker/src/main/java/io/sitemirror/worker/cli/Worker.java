@@ -34,6 +34,7 @@ import io.sitemirror.worker.topic.TopicCatalog;
 import io.sitemirror.worker.topic.admin.InternalTopics;
 import io.sitemirror.worker.topic.catalog.CatalogStore;
 import io.sitemirror.worker.topic.reconcile.TopicManager;
+import io.sitemirror.worker.verify.DigestPrefixAuditor;
 import io.sitemirror.worker.verify.DigestService;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -174,6 +175,7 @@ final class Worker {
                 membership,
                 catalog,
                 catalogStore,
+                register(DigestPrefixAuditor.create(clients, transport, membership)),
                 offsetSyncs::createRecorder,
                 problems));
         CheckpointService checkpoints = register(CheckpointService.start(

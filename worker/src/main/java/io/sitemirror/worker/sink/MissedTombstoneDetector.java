@@ -56,7 +56,7 @@ final class MissedTombstoneDetector {
                 : findOldGap(block, start.offset(), maxAgeMs, queue);
         if (offset >= 0) {
             gapOffset = offset;
-            if (!queue.isSubscribedToPeer() && (repair == null || !repair.isScanRecent())) {
+            if (!queue.isSubscribedToPeer() && (repair == null || !repair.isScanRecent(maxAgeMs))) {
                 cancelRepair();
                 repair = new TombstoneRepair(scheduler, budget, start, this::reportGap);
                 return null;

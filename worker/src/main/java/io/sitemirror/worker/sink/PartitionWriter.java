@@ -549,7 +549,12 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
     private void probeAdoption(AdoptedPrefix prefix) {
         state = State.PROBING;
         operation = new AdoptionProbe(
-                createSearchScope(), prefix, () -> settings.getAdoptionSettings(), context.problems(), start -> {
+                createSearchScope(),
+                prefix,
+                context.prefixAuditor(),
+                () -> settings.getAdoptionSettings(),
+                context.problems(),
+                start -> {
                     state = State.IDLE;
                     adoptionProbed = start.isEmpty();
                     if (start.isPresent()) {

@@ -20,6 +20,7 @@ import io.sitemirror.worker.source.CopyStates;
 import io.sitemirror.worker.status.FlowStatus;
 import io.sitemirror.worker.status.ProblemRegistry;
 import io.sitemirror.worker.topic.CopyRequirements;
+import io.sitemirror.worker.topic.PrefixAuditor;
 import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
 import java.time.Duration;
@@ -54,6 +55,7 @@ public final class Sink implements AutoCloseable {
             Membership membership,
             ObservableValue<TopicCatalog> catalog,
             CopyRequirements requirements,
+            PrefixAuditor prefixAuditor,
             BiFunction<Scheduler, LogReader, SyncRecorder> createRecorder,
             ProblemRegistry problems) {
         KafkaEventLoop eventLoop = clients.startEventLoop("sink");
@@ -71,6 +73,7 @@ public final class Sink implements AutoCloseable {
                     sink.copies,
                     createRecorder.apply(eventLoop, reader),
                     requirements,
+                    prefixAuditor,
                     membership,
                     problems);
             sink.feed = feed;

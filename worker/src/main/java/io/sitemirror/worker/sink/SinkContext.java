@@ -12,6 +12,7 @@ import io.sitemirror.worker.sink.fence.FenceContext;
 import io.sitemirror.worker.source.CopyStates;
 import io.sitemirror.worker.status.ProblemRegistry;
 import io.sitemirror.worker.topic.CopyRequirements;
+import io.sitemirror.worker.topic.PrefixAuditor;
 
 /** The I/O of a sink. The Kafka clients, {@code feed} and {@code syncs} call back on {@code scheduler}. */
 record SinkContext(
@@ -24,6 +25,7 @@ record SinkContext(
         CopyStates copies,
         SyncRecorder syncs,
         CopyRequirements requirements,
+        PrefixAuditor prefixAuditor,
         Membership membership,
         ProblemRegistry problems) {
     FenceContext createFenceContext() {

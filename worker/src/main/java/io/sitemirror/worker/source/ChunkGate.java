@@ -19,7 +19,7 @@ final class ChunkGate {
 
     private long highWatermark;
     private int truncationCount;
-    private boolean verifying;
+    private int pendingRequestCount;
 
     /** {@code onVerified} receives true after entries were released, and false if the held ones must be dropped. */
     ChunkGate(SourceContext context, StreamBuffer buffer, Consumer<Boolean> onVerified) {
@@ -49,15 +49,12 @@ final class ChunkGate {
     }
 
     private void requestVerification() {
-        if (verifying || !buffer.hasHeldEntries()) {
-            return;
-        }
-        verifying = true;
+        pendingRequestCount++;
         long entryCount = buffer.getAddedEntryCount();
         long endOffset = highWatermark;
         int previousTruncationCount = truncationCount;
         Consumer<Boolean> onResult = unchanged -> {
-            verifying = false;
+            pendingRequestCount--;
             if (!buffer.hasHeldEntries()) {
                 return;
             }
@@ -66,7 +63,10 @@ final class ChunkGate {
                 buffer.releaseEntries(entryCount);
             }
             onVerified.accept(unchanged);
-            requestVerification();
+            // An event behind a held chunk has no request of its own.
+            if (pendingRequestCount == 0 && buffer.hasHeldEntries()) {
+                requestVerification();
+            }
         };
         if (topic == null) {
             onResult.accept(true);

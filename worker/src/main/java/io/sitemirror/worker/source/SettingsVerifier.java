@@ -31,8 +31,8 @@ public final class SettingsVerifier {
     /** A lookup precedes the next by this multiple of its duration, which bounds the load that many ACLs cause. */
     private static final int INTERVAL_FACTOR = 4;
 
-    /** The interval of the fetches. */
-    private static final Duration MIN_INTERVAL = Duration.ofMillis(10);
+    /** Below the interval of the fetches, so that a chunk seldom waits for it. */
+    private static final Duration MIN_INTERVAL = Duration.ofMillis(5);
 
     /** An unanswered lookup is repeated, because the metadata service replaces a frozen broker before its requests fail. */
     private static final Duration MAX_INTERVAL = Duration.ofMillis(500);

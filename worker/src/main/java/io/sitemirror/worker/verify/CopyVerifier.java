@@ -37,7 +37,7 @@ public final class CopyVerifier {
     private static final int MAX_PENDING_RECORDS = 50_000;
     private static final long MAX_PENDING_BYTES = 256L << 20;
     private static final int MAX_ABSENT_KEYS = 10_000_000;
-    private static final int MAX_PENDING_ADOPTED_KEYS = 500_000;
+    static final int MAX_PENDING_ADOPTED_KEYS = 500_000;
 
     /** The origin site. */
     @FunctionalInterface

@@ -14,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.header.Header;
 import org.junit.jupiter.api.BeforeEach;
@@ -280,6 +281,39 @@ class AdoptionAfterRecreationTest extends LinkedSinkScenario {
     @ParameterizedTest
     @ValueSource(ints = {100_000, 100_001})
     void waitsOnlyAboveTheLimitOfTheComparison(int adoptedCount) {
+        extendPrefix(adoptedCount);
+        target.prefixAudit.complete(Optional.of("The adopted records lack origin offset 7"));
+
+        if (adoptedCount > 100_000) {
+            assertWaitsForChoice("resume", 2);
+        } else {
+            runSink();
+            assertThat(target.getCopiedHeaders(0)).hasSize(2);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void largePrefixResumesAfterItsAuditOrTheOperatorsChoice(boolean operatorDecides) {
+        extendPrefix(100_001);
+        target.startOwner();
+        target.advanceMillis(20_000);
+        assertThat(target.getCopiedHeaders(0)).isEmpty();
+        assertThat(target.problems.getProblems()).extracting(Problem::kind).containsExactly("adoption_deferred");
+
+        if (operatorDecides) {
+            setMigration("resume: [" + SinkFixture.COPY + "]");
+        } else {
+            target.prefixAudit.complete(Optional.empty());
+        }
+        target.advanceMillis(20_000);
+
+        assertThat(target.getCopiedHeaders(0)).hasSize(2);
+        assertThat(target.problems.getProblems()).isEmpty();
+        assertThat(target.prefixAudit.isCancelled()).isEqualTo(operatorDecides);
+    }
+
+    private void extendPrefix(int adoptedCount) {
         for (int remainingCount = adoptedCount - 200; remainingCount > 0; remainingCount -= 1_000) {
             origin.appendRecords(createRecords(Math.min(remainingCount, 1_000), 100));
             copy.appendRecords(createRecords(Math.min(remainingCount, 1_000), 100));
@@ -293,13 +327,6 @@ class AdoptionAfterRecreationTest extends LinkedSinkScenario {
                 .withAdoptedPrefixes(Map.of(0, new AdoptedPrefix(adoptedCount, progress, 100)));
         target.catalog.set(new TopicCatalog(true, Map.of(), Map.of(topic.name(), topic), Map.of()));
         target.syncs.storeProgress(new TopicIdPartition(copy.getTopicId(), 0, SinkFixture.COPY), progress);
-
-        if (adoptedCount > 100_000) {
-            assertWaitsForChoice("resume", 2);
-        } else {
-            runSink();
-            assertThat(target.getCopiedHeaders(0)).hasSize(2);
-        }
     }
 
     private void assertWaitsForChoice(String choice, int expectedCount) {

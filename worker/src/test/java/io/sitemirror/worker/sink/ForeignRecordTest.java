@@ -139,6 +139,7 @@ class ForeignRecordTest extends SinkScenario {
                 context.copies(),
                 context.syncs(),
                 context.requirements(),
+                context.prefixAuditor(),
                 context.membership(),
                 problems);
         return fixture.startOwner();

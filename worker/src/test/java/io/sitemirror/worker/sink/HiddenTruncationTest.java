@@ -193,6 +193,7 @@ class HiddenTruncationTest {
                     context.copies(),
                     syncs.recorder,
                     context.requirements(),
+                    context.prefixAuditor(),
                     context.membership(),
                     context.problems());
         }

@@ -17,6 +17,7 @@ import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.offsetsync.PartitionRecorder;
 import io.sitemirror.worker.sink.divergence.SearchScope;
+import io.sitemirror.worker.sink.status.RepairTooLargeException;
 import io.sitemirror.worker.sink.tombstone.RepairBudget;
 import io.sitemirror.worker.sink.tombstone.TombstoneRepair;
 import io.sitemirror.worker.status.Problem;
@@ -39,6 +40,7 @@ import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.header.Header;
@@ -51,6 +53,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class MissedTombstoneTest extends LinkedSinkScenario {
     private static final ByteBuffer VALUE = ByteBuffer.allocate(1);
     private static final String INCIDENT = "possible_missed_tombstones";
+
+    private final AtomicBoolean incomplete = new AtomicBoolean();
+    private final List<KafkaException> scanErrors = new ArrayList<>();
 
     @BeforeEach
     void createCompactedTopic() {
@@ -223,29 +228,49 @@ class MissedTombstoneTest extends LinkedSinkScenario {
     }
 
     /** The hashes of 100 keys need 2,400 bytes. */
-    @ParameterizedTest
-    @CsvSource({"1500, 3, false", "300, 0, true"})
-    void scansTooManyKeysInShares(long budgetBytes, int expectedCount, boolean expectedIncomplete) {
+    @Test
+    void scansTooManyKeysInShares() {
+        TombstoneRepair repair = scanThreeDeletions(1_500);
+
+        assertThat(repair.isScanComplete()).isTrue();
+        RecordBlock gap = new RecordBlock(
+                PackedRecords.packRecords(List.of()), "none", new OriginPosition(origin.getTopicId(), 0, 103), 103, 0);
+        assertThat(repair.repairBlock(gap).records().size()).isEqualTo(3);
+        assertThat(incomplete).isFalse();
+        assertThat(scanErrors).isEmpty();
+    }
+
+    @Test
+    void blocksBeforeTheGapIfTheMissedTombstonesExceedTheBudget() {
+        TombstoneRepair repair = scanThreeDeletions(300);
+
+        assertThat(repair.isScanComplete()).isFalse();
+        assertThat(scanErrors).isNotEmpty().hasOnlyElementsOfType(RepairTooLargeException.class);
+    }
+
+    @Test
+    void omitsARescanOnlyIfTombstonesBarelyOutlastAScan() {
+        TombstoneRepair repair = scanThreeDeletions(1_500);
+
+        assertThat(repair.isScanRecent(1)).isTrue();
+        assertThat(repair.isScanRecent(60_000)).isFalse();
+    }
+
+    private TombstoneRepair scanThreeDeletions(long budgetBytes) {
         IntStream.range(1, 100).forEach(key -> appendRecord(key, VALUE));
         runSink();
         OriginPosition position = new OriginPosition(origin.getTopicId(), 0, origin.getEndOffset());
         IntStream.of(7, 8, 9).forEach(key -> appendRecord(key, null));
         waitAndRemoveTombstones();
-        AtomicBoolean incomplete = new AtomicBoolean();
         TombstoneRepair repair = new TombstoneRepair(
                 target.simulation, new RepairBudget(budgetBytes), position, () -> incomplete.set(true));
         SearchScope scope = openCopy();
 
-        for (int second = 0; second < 30; second++) {
+        for (int step = 0; step < 3_000 && !repair.isScanComplete(); step++) {
             repair.advanceScan(() -> scope, Map.of(), copy.getEndOffset(), () -> {});
-            target.advanceMillis(1_000);
+            target.advanceMillis(10);
         }
-
-        assertThat(repair.isScanComplete()).isTrue();
-        RecordBlock gap = new RecordBlock(
-                PackedRecords.packRecords(List.of()), "none", new OriginPosition(origin.getTopicId(), 0, 103), 103, 0);
-        assertThat(repair.repairBlock(gap).records().size()).isEqualTo(expectedCount);
-        assertThat(incomplete.get()).isEqualTo(expectedIncomplete);
+        return repair;
     }
 
     @Test
@@ -327,7 +352,7 @@ class MissedTombstoneTest extends LinkedSinkScenario {
                 recorders.get(0),
                 lane.feed,
                 new OriginPartition("north", "orders", 0),
-                error -> {});
+                scanErrors::add);
     }
 
     private void deleteKeyAndWait(int minutes, boolean compacts) {

@@ -11,6 +11,7 @@ import io.sitemirror.worker.status.ProblemRegistry;
 import io.sitemirror.worker.testing.IgnoredCopyRequirements;
 import io.sitemirror.worker.testing.SimulatedCluster;
 import io.sitemirror.worker.topic.TopicCatalog;
+import java.util.concurrent.CompletableFuture;
 
 /** Starts the production sink in simulations of other packages. */
 public final class SimulatedSink {
@@ -37,6 +38,7 @@ public final class SimulatedSink {
                 new CopyStates(process),
                 syncs,
                 new IgnoredCopyRequirements(),
+                (originPartition, copyPartition, prefix) -> new CompletableFuture<>(),
                 membership,
                 problems);
         var unused = new SinkTask(site, context, config, catalog);

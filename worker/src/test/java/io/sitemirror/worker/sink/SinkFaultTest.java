@@ -66,6 +66,7 @@ class SinkFaultTest extends SinkScenario {
                 context.copies(),
                 context.syncs(),
                 context.requirements(),
+                context.prefixAuditor(),
                 context.membership(),
                 context.problems());
         fixture.startOwner();

@@ -26,7 +26,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -43,6 +45,7 @@ final class SinkFixture {
     final ManualScheduler simulation;
     final InMemoryOrigin origin = new InMemoryOrigin();
     final InMemorySyncs syncs = new InMemorySyncs();
+    final CompletableFuture<Optional<String>> prefixAudit = new CompletableFuture<>();
     final ProblemRegistry problems = new ProblemRegistry();
     final ObservableValue<MirrorConfig> config = new ObservableValue<>(DEFAULT_CONFIG);
     final ObservableValue<TopicCatalog> catalog = new ObservableValue<>(TopicCatalog.NOT_LOADED);
@@ -99,6 +102,7 @@ final class SinkFixture {
                 new CopyStates(process),
                 productionSyncs == null ? syncs.createRecorder(reader) : startOffsetSyncs(process, reader).recorder,
                 new IgnoredCopyRequirements(),
+                (originPartition, copy, prefix) -> prefixAudit,
                 membership,
                 problems);
         return new Worker(
@@ -142,6 +146,7 @@ final class SinkFixture {
                 context.copies(),
                 context.syncs(),
                 context.requirements(),
+                context.prefixAuditor(),
                 context.membership(),
                 context.problems());
     }

@@ -295,6 +295,7 @@ class SinkIT {
                                     new CopyStates(eventLoop),
                                     syncs.createRecorder(reader),
                                     new IgnoredCopyRequirements(),
+                                    (originPartition, copyPartition, prefix) -> new CompletableFuture<>(),
                                     membership,
                                     problems);
                             return new SinkTask(

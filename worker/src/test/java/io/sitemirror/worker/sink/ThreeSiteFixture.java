@@ -41,6 +41,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -289,6 +290,7 @@ final class ThreeSiteFixture implements AutoCloseable {
                         copies,
                         syncs.recorder,
                         new IgnoredCopyRequirements(),
+                        (originPartition, copyPartition, prefix) -> new CompletableFuture<>(),
                         membership,
                         problems);
                 sink = new SinkTask(name, context, config, catalog);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.sitemirror.client.OriginHeader;
+import io.sitemirror.client.OriginPartition;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.kafka.KafkaClients;
@@ -23,6 +24,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
@@ -154,6 +156,14 @@ class CopyVerifierIT {
 
         assertThat(listCauses(cleanupPolicy))
                 .isEqualTo(Stream.ofNullable(expectedCause).toList());
+        assertThat(auditPrefix(cleanupPolicy, topicId).isPresent()).isEqualTo(expectedCause != null);
+    }
+
+    @Test
+    void auditDoesNotAcceptTheAdoptedRecordsOfAnotherTopic() throws Exception {
+        adoptRecords("0123", 4);
+
+        assertThat(auditPrefix("delete", Uuid.ONE_UUID)).contains("Site east no longer exports the adopted topic");
     }
 
     @ParameterizedTest
@@ -451,6 +461,14 @@ class CopyVerifierIT {
         }
         adoptedPrefixes =
                 Map.of(0, new AdoptedPrefix(originOffsets.length(), new OriginPosition(topicId, -1, progressOffset)));
+    }
+
+    private Optional<String> auditPrefix(String cleanupPolicy, Uuid exportedId) throws Exception {
+        OriginTopic origin = new OriginTopic("east", topic, exportedId, 1, Map.of("cleanup.policy", cleanupPolicy));
+        try (DigestPrefixAuditor auditor = new DigestPrefixAuditor(clients, createOrigin(clients, origin))) {
+            return auditor.findDoubt(new OriginPartition("east", topic, 0), copy, adoptedPrefixes.get(0))
+                    .get();
+        }
     }
 
     private void rollSegments() {

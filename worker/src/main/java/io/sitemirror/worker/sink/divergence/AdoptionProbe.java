@@ -9,8 +9,10 @@ import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.sink.divergence.AdoptedRecordSearch.Result;
 import io.sitemirror.worker.status.ProblemRegistry;
 import io.sitemirror.worker.topic.AdoptedPrefix;
+import io.sitemirror.worker.topic.PrefixAuditor;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.kafka.common.IsolationLevel;
@@ -29,13 +31,14 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * Every other case fits both the same topic and a recreated one, so the operator decides. That also applies if a
- * {@link PrefixComparison} then finds no proof that the prefix is complete.
+ * {@link PrefixComparison} or a {@link PrefixAuditor} then finds no proof that the prefix is complete.
  */
 public final class AdoptionProbe implements Cancellable {
     /** The last offsets may hold markers, aborted records or compaction gaps. */
     private static final long WINDOW_OFFSET_COUNT = 100;
 
     private static final String PROBLEM_KIND = "adoption_ambiguous";
+    private static final String AUDIT_PROBLEM_KIND = "adoption_deferred";
     private static final Duration CHOICE_POLL_INTERVAL = Duration.ofSeconds(1);
 
     /**
@@ -47,6 +50,7 @@ public final class AdoptionProbe implements Cancellable {
 
     private final SearchScope scope;
     private final AdoptedPrefix prefix;
+    private final PrefixAuditor auditor;
     private final Supplier<Settings> settings;
     private final ProblemRegistry problems;
     private final Consumer<Optional<OriginPosition>> onResult;
@@ -55,11 +59,13 @@ public final class AdoptionProbe implements Cancellable {
     public AdoptionProbe(
             SearchScope scope,
             AdoptedPrefix prefix,
+            PrefixAuditor auditor,
             Supplier<Settings> settings,
             ProblemRegistry problems,
             Consumer<Optional<OriginPosition>> onResult) {
         this.scope = scope;
         this.prefix = prefix;
+        this.auditor = auditor;
         this.settings = settings;
         this.problems = problems;
         this.onResult = onResult;
@@ -91,17 +97,41 @@ public final class AdoptionProbe implements Cancellable {
             reportResult(false);
             return;
         }
-        operation = new PrefixComparison(scope, prefix, doubt -> {
-            if (doubt == null) {
-                reportResult(false);
-            } else {
-                waitForChoice(
-                        doubt + ", so the copy may lack records that its origin retains. Nothing is copied.",
-                        "If `sitemirror verify` names no record of "
-                                + scope.copy().topic()
-                                + " that you need, add it to migration.resume. Otherwise add it to migration.recopy.");
+        operation = new PrefixComparison(scope, prefix, this::onPrefixCompared, this::auditPrefix);
+    }
+
+    /** An audit reads the whole partition at both sites, so the operator's choice ends it. */
+    private void auditPrefix() {
+        CompletableFuture<Optional<String>> audit =
+                auditor.findDoubt(scope.origin(), scope.copy().topicPartition(), prefix);
+        String subject = scope.copy().topicPartition().toString();
+        problems.report(
+                AUDIT_PROBLEM_KIND,
+                subject,
+                "The adopted records are being compared with their origin. Nothing is copied until then.",
+                "Wait, or add " + scope.copy().topic() + " to migration.resume to skip the comparison.");
+        Cancellable poll = scope.scheduler().scheduleRepeatedly(CHOICE_POLL_INTERVAL, () -> {
+            if (!applyChoice() && audit.isDone()) {
+                cancel();
+                onPrefixCompared(audit.join().orElse(null));
             }
         });
+        operation = () -> {
+            poll.cancel();
+            audit.cancel(false);
+            problems.clear(AUDIT_PROBLEM_KIND, subject);
+        };
+    }
+
+    private void onPrefixCompared(@Nullable String doubt) {
+        if (doubt == null) {
+            reportResult(false);
+        } else {
+            waitForChoice(
+                    doubt + ", so the copy may lack records that its origin retains. Nothing is copied.",
+                    "If `sitemirror verify` names no record of " + scope.copy().topic()
+                            + " that you need, add it to migration.resume. Otherwise add it to migration.recopy.");
+        }
     }
 
     private void waitForChoice(String evidence) {

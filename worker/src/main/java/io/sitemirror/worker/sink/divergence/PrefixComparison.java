@@ -11,6 +11,7 @@ import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.kafka.fetch.RecordIterator;
 import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.topic.AdoptedPrefix;
+import io.sitemirror.worker.topic.PrefixAuditor;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.Queue;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks that the keys and values which an origin retains below the progress are a subsequence of the adopted ones. */
 final class PrefixComparison implements LogListener, Cancellable {
-    /** The compared records cross the link. {@code verify} sends only their digests. */
+    /** The compared records cross the link. A {@link PrefixAuditor} compares more, by their digests. */
     private static final long MAX_OFFSET_COUNT = 100_000;
 
     private final Queue<OriginRecord> expectedRecords = new ArrayDeque<>();
@@ -32,16 +33,19 @@ final class PrefixComparison implements LogListener, Cancellable {
     private final SearchScope scope;
     private final AdoptedPrefix prefix;
     private final Consumer<@Nullable String> onResult;
+    private final Runnable onTooLarge;
     private final OriginReader origin;
     private @Nullable Cancellable cursor;
     private long copyOffset;
     private boolean originEnded;
 
     /** {@code onResult} receives null if the prefix is complete, and otherwise why that is not known. */
-    PrefixComparison(SearchScope scope, AdoptedPrefix prefix, Consumer<@Nullable String> onResult) {
+    PrefixComparison(
+            SearchScope scope, AdoptedPrefix prefix, Consumer<@Nullable String> onResult, Runnable onTooLarge) {
         this.scope = scope;
         this.prefix = prefix;
         this.onResult = onResult;
+        this.onTooLarge = onTooLarge;
         origin = new OriginReader();
     }
 
@@ -131,7 +135,8 @@ final class PrefixComparison implements LogListener, Cancellable {
         public void onBlock(RecordBlock block) {
             long progressOffset = prefix.originEnd().offset();
             if (!block.records().isEmpty() && progressOffset - block.records().getOffset(0) > MAX_OFFSET_COUNT) {
-                finishComparison("Workers compare at most " + MAX_OFFSET_COUNT + " adopted offsets");
+                PrefixComparison.this.cancel();
+                onTooLarge.run();
                 return;
             }
             for (OriginRecord record : block.records()) {

@@ -244,6 +244,8 @@ public final class PartitionProblems {
     private static String describeFix(Throwable cause) {
         if (cause instanceof PartitionFaultException) {
             return PartitionFaultException.FIX;
+        } else if (cause instanceof RepairTooLargeException) {
+            return RepairTooLargeException.FIX;
         } else if (cause instanceof RecordTooLargeException) {
             return "Raise max.message.bytes of the origin topic; the copy follows it.";
         } else if (cause instanceof AuthorizationException) {

@@ -6,6 +6,7 @@ import io.sitemirror.worker.offsetsync.map.CopyLayout;
 import io.sitemirror.worker.offsetsync.map.OffsetMap;
 import io.sitemirror.worker.runtime.Scheduler;
 import io.sitemirror.worker.sink.divergence.SearchScope;
+import io.sitemirror.worker.sink.status.RepairTooLargeException;
 import io.sitemirror.worker.topic.AdoptedPrefix;
 import java.util.Map;
 import java.util.Objects;
@@ -22,7 +23,7 @@ import org.slf4j.LoggerFactory;
 public final class TombstoneRepair {
     private static final Logger LOG = LoggerFactory.getLogger(TombstoneRepair.class);
 
-    /** A partition spends at most a tenth of its time in scans. */
+    /** A partition whose tombstones barely outlast a scan spends at most a tenth of its time in scans. */
     private static final int MIN_SCAN_INTERVAL_FACTOR = 10;
 
     /** Each share transfers the whole partition. */
@@ -51,6 +52,7 @@ public final class TombstoneRepair {
     private long originReadNanos;
     private long retryNanos;
     private boolean large;
+    private boolean tooLarge;
 
     /** {@code onIncomplete} runs if the copy may keep a deleted key nevertheless. */
     public TombstoneRepair(Scheduler scheduler, RepairBudget budget, OriginPosition position, Runnable onIncomplete) {
@@ -78,9 +80,10 @@ public final class TombstoneRepair {
                                 < tombstoneRetentionMs);
     }
 
-    /** Returns whether another scan now would keep the partition from catching up, as with a very short retention. */
-    public boolean isScanRecent() {
+    /** Returns whether another scan now would keep the partition from catching up, because tombstones barely outlast one. */
+    public boolean isScanRecent(long tombstoneRetentionMs) {
         return isScanComplete()
+                && tombstoneRetentionMs / 2 < TimeUnit.NANOSECONDS.toMillis(scanDurationNanos)
                 && scheduler.getNanoTime() - scanStartNanos < MIN_SCAN_INTERVAL_FACTOR * scanDurationNanos;
     }
 
@@ -95,6 +98,10 @@ public final class TombstoneRepair {
             Map<Integer, AdoptedPrefix> prefixes,
             long copyEndOffset,
             Runnable onFinished) {
+        if (tooLarge) {
+            scopeFactory.get().onError().accept(new RepairTooLargeException());
+            return;
+        }
         if (scan != null
                 || isScanComplete()
                 || scheduler.getNanoTime() - retryNanos < 0
@@ -189,8 +196,7 @@ public final class TombstoneRepair {
                 && !budget.isTooLarge(tombstones.getSizeInBytes())) {
             share = new KeyScan.KeyShare(0, 2 * share.count());
         } else if (scanReservation.isTooLarge()) {
-            scannedEndOffset = Long.MAX_VALUE;
-            onIncomplete.run();
+            tooLarge = true;
         }
         large |= outcome == KeyScan.Outcome.OUT_OF_MEMORY;
         releaseMemory();

@@ -132,7 +132,7 @@ public record CatalogState(Map<String, CatalogEntry> entries) {
         return TopicNames.findExclusion(config, site, topic.name())
                 .map(TopicNames.Exclusion::reason)
                 .or(() -> topic.configs().isEmpty()
-                        ? Optional.of("it is private, or its configs have not been read")
+                        ? Optional.of("it is private or an unused alias, or its configs have not been read")
                         : Optional.empty());
     }
 }

@@ -9,6 +9,7 @@ import io.sitemirror.worker.topic.TopicAccess;
 import io.sitemirror.worker.topic.admin.BrokerSettings;
 import io.sitemirror.worker.topic.catalog.CatalogEntry;
 import io.sitemirror.worker.topic.export.SiteExports;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -21,6 +22,10 @@ import org.jspecify.annotations.Nullable;
 /** Decides which copies receive no records, because the local cluster would disclose or duplicate them. */
 final class CopyAdmission {
     private static final int MAX_LISTED_PRINCIPALS = 5;
+
+    /** Brokers apply an ACL after the controller, and still answer the fetches that wait, for 500 ms by default. */
+    private static final Duration ACL_EFFECT_DELAY = Duration.ofSeconds(1);
+
     private static final String EXEMPTION =
             " If this site's own ACLs should govern the copy, list the topic in replication.acl-exempt-topics.";
     private static final TopicAccess OPEN_ACCESS = new TopicAccess(AclPolicy.NO_AUTHORIZER, Set.of());
@@ -29,6 +34,9 @@ final class CopyAdmission {
     private record Comparison(TopicAccess originAccess, Map<String, Set<String>> additionalReaders) {}
 
     private final Map<String, Comparison> comparisons = new HashMap<>();
+    /** By the copy's name, when its readers were last known to change or to exceed those of its origin. */
+    private final Map<String, Long> exposureNanos = new HashMap<>();
+
     private final ReconcilerContext context;
     private final ClusterSettingsCache settings;
     private final Supplier<@Nullable String> workerPrincipal;
@@ -70,6 +78,8 @@ final class CopyAdmission {
                 .keySet()
                 .retainAll(
                         exports.getOrDefault(site, SiteExports.EMPTY).topics().keySet()));
+        long nowNanos = context.nanoClock().getAsLong();
+        exposureNanos.values().removeIf(nanos -> nowNanos - nanos >= ACL_EFFECT_DELAY.toNanos());
         return origin -> unsafeTimeouts.or(() -> findAclRefusal(origin, exports, acls));
     }
 
@@ -108,8 +118,14 @@ final class CopyAdmission {
         Set<String> readers = comparison
                 .additionalReaders()
                 .computeIfAbsent(origin.name(), name -> findAdditionalReaders(origin, comparison.originAccess()));
+        if (hasUnexaminedRestriction(origin) || (!readers.isEmpty() && hasCopy(origin))) {
+            exposureNanos.put(getCopyName(origin), context.nanoClock().getAsLong());
+        }
         if (readers.isEmpty()) {
-            return Optional.empty();
+            return exposureNanos.containsKey(getCopyName(origin))
+                    ? Optional.of(createProblem(
+                            origin, "the brokers are still applying a change of its ACLs.", "Wait for a second."))
+                    : Optional.empty();
         }
         if (originExports.aclPolicy() == AclPolicy.UNDISCLOSED
                 && !comparison.originAccess().hasAcls(origin.name())) {
@@ -164,9 +180,11 @@ final class CopyAdmission {
     /** Returns the stored decision. No new copy is created while its origin answers, but cannot read its ACLs. */
     private boolean wasWithheld(OriginTopic origin, boolean originAnswers) {
         CatalogEntry.Copy stored = context.store().getState().getCopy(getCopyName(origin));
-        return (stored != null && stored.topic().aclsMissing())
-                || (originAnswers
-                        && !context.store().getCatalog().get().remoteTopics().containsKey(getCopyName(origin)));
+        return (stored != null && stored.topic().aclsMissing()) || (originAnswers && !hasCopy(origin));
+    }
+
+    private boolean hasCopy(OriginTopic origin) {
+        return context.store().getCatalog().get().remoteTopics().containsKey(getCopyName(origin));
     }
 
     private boolean hasUnexaminedRestriction(OriginTopic origin) {

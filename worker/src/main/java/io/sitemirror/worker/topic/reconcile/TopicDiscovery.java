@@ -48,6 +48,7 @@ final class TopicDiscovery {
 
     private final ReconcilerContext context;
     private final TopicConfigCache configCache;
+    private final AliasTopics aliases;
     private final RestrictionTracker restrictions = new RestrictionTracker();
     private Map<Uuid, Long> firstMissNanos = Map.of();
     private Map<Uuid, ConfigChange> unconfirmedChanges = Map.of();
@@ -55,6 +56,7 @@ final class TopicDiscovery {
     TopicDiscovery(ReconcilerContext context) {
         this.context = context;
         configCache = new TopicConfigCache(context);
+        aliases = new AliasTopics(context);
     }
 
     /** {@code acls} must already be exported, so that a target gets no restriction before its ACLs. */
@@ -80,6 +82,7 @@ final class TopicDiscovery {
                 reportPrivateTopic(name, reason);
             }
         });
+        exportableIds.keySet().removeAll(aliases.findUnusedAliases(topics, exportableIds.keySet()));
         configCache.refreshConfigs(exportableIds);
         Map<Uuid, ConfigChange> changes = new HashMap<>();
         IdentityHashMap<Map<String, String>, Map<String, String>> exportedConfigs = new IdentityHashMap<>();
@@ -123,6 +126,7 @@ final class TopicDiscovery {
                         && state.getCopy(topic.name()) == null
                         && findExclusion(topic.name()).isEmpty()
                         && !privateTopics.containsKey(topic.name())
+                        && !aliases.isEmptyAlias(topic)
                         && !isUnknownCopy(topic, state.getLocal(topic.name())))
                 .map(topic -> new OriginTopic(
                         context.site(), topic.name(), topic.topicId(), topic.partitionCount(), Map.of()))

@@ -21,6 +21,7 @@ import io.sitemirror.worker.topic.Restriction;
 import io.sitemirror.worker.topic.admin.BrokerSettings;
 import io.sitemirror.worker.topic.export.SiteExports;
 import java.lang.reflect.Proxy;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -109,6 +110,9 @@ class CopyAdmissionIT {
 
         AclBinding denial = createAcl(TOPIC, "north.invoices", "leaver", DENY, READ);
         exportRestrictedTopic("invoices", 1);
+        harbor.runCyclesUntil(() -> {});
+        assertThat(harbor.getCatalog().remoteTopics().get("north.invoices").aclsMissing())
+                .isTrue();
         harbor.runCyclesUntil(() -> assertThat(describeAcls()).contains(denial));
         harbor.replaceLeader();
         assertThat(harbor.reconcileAcls().localAcls()).contains(denial);
@@ -326,6 +330,21 @@ class CopyAdmissionIT {
         resetConfig();
         harbor.runCyclesUntil(
                 () -> assertThat(harbor.getCatalog().exportedTopics().keySet()).doesNotContainAnyElementsOf(names));
+    }
+
+    @Test
+    void exportsATopicWithTheNameOfItsOwnCopyOnlyOnceItHasARecord() {
+        List.of("scans", "harbor.scans", "harbor.cranes").forEach(name -> harbor.createTopic(name, 2));
+        harbor.runCyclesUntil(() -> {
+            assertThat(harbor.getCatalog().exportedTopics()).containsKeys("scans", "harbor.cranes");
+            assertThat(harbor.findUnexportedTopics()).isEmpty();
+        });
+        assertThat(harbor.getCatalog().exportedTopics()).doesNotContainKey("harbor.scans");
+
+        harbor.produceOldRecord("harbor.scans", Duration.ZERO);
+
+        harbor.runCyclesUntil(
+                () -> assertThat(harbor.getCatalog().exportedTopics()).containsKey("harbor.scans"));
     }
 
     private Restriction waitForRestriction(String topic, String previousDigest) {

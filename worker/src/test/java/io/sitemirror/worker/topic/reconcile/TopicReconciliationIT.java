@@ -483,6 +483,8 @@ class TopicReconciliationIT {
         harbor.runCyclesUntil(() -> {});
         harbor.clockOffset = harbor.clockOffset.plusSeconds(5);
         waitForConfigs(copy, Map.of("min.compaction.lag.ms", TRIMMED, "max.compaction.lag.ms", TRIMMED));
+        harbor.runCyclesUntil(
+                () -> assertThat(getCopy(copy).history().compactionPaused()).isTrue());
 
         harbor.replaceLeader();
         harbor.exports.put("north", lastList);
@@ -493,6 +495,7 @@ class TopicReconciliationIT {
 
         harbor.clockOffset = harbor.clockOffset.plusSeconds(30);
         waitForConfigs(copy, Map.of("min.compaction.lag.ms", "27317", "max.compaction.lag.ms", "27317"));
+        assertThat(getCopy(copy).history().compactionPaused()).isFalse();
         assertThat(harbor.findProblems(copy)).isEmpty();
     }
 
