@@ -351,7 +351,7 @@ class PeerCopyTest {
 
     @Test
     void passesTheRecordsThatThePeersCleanerHasRemoved() {
-        lagHarbor(() -> IntStream.range(0, 20).forEach(index -> partition.appendRecords(1)));
+        lagHarbor(this::appendCompactableRecords);
         partition.compactCopy(sites.east);
 
         loseNorth(10_000);
@@ -363,7 +363,7 @@ class PeerCopyTest {
 
     @Test
     void waitsForTheOriginIfThePeersCleanerMayHaveRemovedATombstone() {
-        lagHarbor(() -> IntStream.range(0, 20).forEach(index -> partition.appendRecords(1)));
+        lagHarbor(this::appendCompactableRecords);
 
         sites.harbor.setTombstoneRetention(Duration.ofSeconds(30));
         sites.advanceMillis(40_000);
@@ -699,6 +699,13 @@ class PeerCopyTest {
     }
 
     /** Runs {@code writes} at North while only East receives them. */
+    /** The last four records have their own batch in a copy, which its cleaner leaves alone. */
+    private void appendCompactableRecords() {
+        IntStream.range(0, 16).forEach(index -> partition.appendRecords(1));
+        sites.advanceMillis(1_000);
+        partition.appendRecords(4);
+    }
+
     private void lagHarbor(Runnable writes) {
         sites.isolate(sites.harbor);
         sites.advanceMillis(4_000);
