@@ -22,8 +22,7 @@ import java.util.Set;
 final class PreparationAccess {
     static final String PROBLEM_KIND = "topic_not_prepared";
 
-    private static final String EXEMPTION =
-            " Otherwise, remove the topic from the route's producer-topics, or list it in replication.acl-exempt-topics.";
+    private static final String EXEMPTION = ", or list the topic in replication.acl-exempt-topics.";
 
     private final Map<String, TopicAccess> accessBySite = new HashMap<>();
     private final String site;
@@ -42,22 +41,24 @@ final class PreparationAccess {
     /** Returns why this site may not have a topic with the name of {@code origin}, for a route of {@code routeSites}. */
     Optional<Problem> findRefusal(OriginTopic origin, List<String> routeSites) {
         String name = origin.name();
-        if (config.replication().isAclExempt(name)) {
-            return Optional.empty();
-        }
+        boolean exempt = config.replication().isAclExempt(name);
         TopicAccess originAccess = accessBySite.get(origin.site());
         if (originAccess == null
                 || originAccess.getPolicy() == AclPolicy.UNKNOWN
                 || localAcls.policy() == AclPolicy.UNKNOWN) {
-            return createRefusal(
-                    name, "the ACLs of this site or of " + origin.site() + " are unknown.", "Resolve acl_sync_failed.");
+            return exempt
+                    ? Optional.empty()
+                    : createRefusal(
+                            name,
+                            "the ACLs of this site or of " + origin.site() + " are unknown.",
+                            "Resolve acl_sync_failed" + EXEMPTION);
         }
         Set<String> additional = omitWorkers(localAccess.findAdditionalReaders(name, originAccess, name));
-        if (!additional.isEmpty()) {
+        if (!exempt && !additional.isEmpty()) {
             return createRefusal(
                     name,
                     formatPrincipals(additional) + " may read it here, but not at " + origin.site() + ".",
-                    "Give the name the same ACLs at both sites.");
+                    "Give the name the same ACLs at both sites" + EXEMPTION);
         }
         Set<String> missing = omitWorkers(originAccess.findAdditionalReaders(name, localAccess, name));
         if (!missing.isEmpty()) {
@@ -106,6 +107,6 @@ final class PreparationAccess {
                 PROBLEM_KIND,
                 name,
                 "The topic is not ready for a switch to " + site + ", because " + reason,
-                fix + EXEMPTION));
+                fix + " Otherwise, remove the topic from the route's producer-topics."));
     }
 }

@@ -48,8 +48,18 @@ class RouteAccessTest {
                 .contains("User:* may read it here");
         assertThat(findRefusal("", AclPolicy.UNKNOWN, Set.of(), Set.of(BILLING)))
                 .contains("unknown");
-        assertThat(findRefusal("acl-exempt-topics: [orders]", AclPolicy.NO_AUTHORIZER, Set.of(), Set.of(BILLING)))
+        assertThat(findRefusal(
+                        "acl-exempt-topics: [orders]",
+                        AclPolicy.NO_AUTHORIZER,
+                        Set.of(),
+                        Set.of(BILLING, BILLING_ON_COPY)))
                 .isEmpty();
+    }
+
+    @Test
+    void exemptionAdmitsNoTopicThatWouldLockOutARunningConsumer() {
+        assertThat(findRefusal("acl-exempt-topics: [orders]", AclPolicy.NO_AUTHORIZER, Set.of(), Set.of(BILLING)))
+                .contains("User:billing may not read its copy east.orders at north");
     }
 
     @Test
