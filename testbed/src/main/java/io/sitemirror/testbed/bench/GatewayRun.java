@@ -1,5 +1,6 @@
 package io.sitemirror.testbed.bench;
 
+import io.sitemirror.gateway.GatewayStatus;
 import io.sitemirror.gateway.api.ListenerRole;
 import io.sitemirror.testbed.checker.GatewayHistory;
 import io.sitemirror.testbed.launcher.Testbed;
@@ -11,6 +12,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -18,6 +20,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.GroupState;
 import org.apache.kafka.common.errors.GroupIdNotFoundException;
+import org.jspecify.annotations.Nullable;
 
 /** The gateway clients of an experiment, under its checker. Their topic is created at North, and workers prepare the others. */
 public final class GatewayRun implements AutoCloseable {
@@ -63,9 +66,14 @@ public final class GatewayRun implements AutoCloseable {
     /** Waits until every group reads every partition. Each later record must reach all groups. */
     public void startChecking() throws InterruptedException {
         waitForProgress();
-        waitForMembers(Testbed.NORTH);
+        waitForMembers(Objects.requireNonNullElse(findActiveSite(), Testbed.NORTH));
         history.startChecking(clients.getSentCount());
         takeMaxPauseSeconds();
+    }
+
+    /** Returns the site that the first gateway follows, or null if that does not answer or knows none. */
+    public @Nullable String findActiveSite() {
+        return testbed.fetchGatewayStatus(0).map(GatewayStatus::activeSite).orElse(null);
     }
 
     /** Waits until every group has received a new record of every partition. */

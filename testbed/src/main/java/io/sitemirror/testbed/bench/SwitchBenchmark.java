@@ -26,6 +26,11 @@ final class SwitchBenchmark extends Benchmark {
             description = "Consumers behind the gateway, in groups of " + GROUP_SIZE + ". Default: ${DEFAULT-VALUE}.")
     int memberCount = 32;
 
+    @Option(
+            names = "--manual-switch",
+            description = "Run 'sitemirror switch' at once, instead of waiting for the automatic switch.")
+    boolean manualSwitch;
+
     @Override
     void prepareOptions() {
         if (!sites.isEmpty() || memberCount < GROUP_SIZE || memberCount % GROUP_SIZE != 0) {
@@ -33,6 +38,7 @@ final class SwitchBenchmark extends Benchmark {
                     "bench switch needs its own testbed, and --members must be a positive multiple of " + GROUP_SIZE);
         }
         options.setGatewayCount(1);
+        options.setTestbedCustomizer(testbed -> testbed.automaticSwitch(!manualSwitch));
     }
 
     @Override
@@ -45,7 +51,7 @@ final class SwitchBenchmark extends Benchmark {
             experiment.runFor(LOAD_PERIOD.multipliedBy(2));
             report.put("steady_pause_max_s", run.takeMaxPauseSeconds());
 
-            experiment.printStep("Killing all of North, and switching the route to East");
+            experiment.printStep("Killing all of North; the route then moves to East");
             new SiteFaults(experiment).stopSite(NORTH);
             measureSwitch(experiment, run, EAST, report, "");
             NorthOutage.runAfterStop(experiment, LOAD_PERIOD, report);
@@ -60,12 +66,16 @@ final class SwitchBenchmark extends Benchmark {
     }
 
     /** Members read on from their positions in memory before they rejoin, so the pause is taken after both. */
-    private static void measureSwitch(
-            Experiment experiment, GatewayRun run, String site, Report report, String fieldPrefix)
+    private void measureSwitch(Experiment experiment, GatewayRun run, String site, Report report, String fieldPrefix)
             throws InterruptedException {
         int startMs = experiment.getTimeMs();
-        experiment.getTestbed().switchRoute(site, false);
-        report.put(fieldPrefix + "switch_command_s", (experiment.getTimeMs() - startMs) / 1e3);
+        if (manualSwitch || site.equals(NORTH)) {
+            experiment.getTestbed().switchRoute(site, false);
+        } else {
+            experiment.waitUntil(
+                    "the route has moved to " + site, Experiment.STEP_TIMEOUT, () -> site.equals(run.findActiveSite()));
+        }
+        report.put(fieldPrefix + "switch_s", (experiment.getTimeMs() - startMs) / 1e3);
         run.waitForMembers(site);
         report.put(fieldPrefix + "rejoin_max_s", (experiment.getTimeMs() - startMs) / 1e3);
         run.waitForProgress();

@@ -97,6 +97,7 @@ public final class ChaosCommand implements Callable<Integer> {
 
         options.setGatewayCount(Objects.requireNonNullElse(gatewayCount, options.supportsGateways() ? 2 : 0));
         options.setTestbedCustomizer(testbed -> testbed.workerIsolation(true)
+                .automaticSwitch(true)
                 .brokerVersion(getOldestVersionSite(), TestbedOptions.OLDEST_BROKER_VERSION)
                 // With old timestamps, brokers then forget the workers' producers between most batches.
                 .brokerProperty("producer.id.expiration.check.interval.ms", "1000"));
@@ -175,6 +176,9 @@ public final class ChaosCommand implements Callable<Integer> {
             report.put("fault_count", runner.getFaultCount());
             report.put("fault_counts", runner.getFaultCounts());
             report.put("duration_s", experiment.getTimeMs() / 1e3);
+        }
+        if (gateways != null) {
+            AutomaticSwitches.reportSwitches(experiment, runner.getSiteFaults(), report);
         }
         measurement.stop();
         measurement.reportLoad(report);

@@ -45,6 +45,11 @@ enum FaultKind {
         return scope;
     }
 
+    /** Returns whether the other sites can lose all of the fault's site, so that an automatic switch is right. */
+    boolean disablesSite() {
+        return scope == Scope.LINK || (scope == Scope.SITE && this != CUT_PATH) || this == KILL_ALL_WORKERS;
+    }
+
     boolean targetsBudgetLeader() {
         return this == KILL_BUDGET_LEADER || this == PAUSE_BUDGET_LEADER;
     }

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Phaser;
 import java.util.function.BooleanSupplier;
 
@@ -24,6 +25,7 @@ final class RoundRunner {
     private final Experiment experiment;
     private final MemoryDisks disks;
     private final boolean backToBack;
+    private final List<AutomaticSwitches.SiteFault> siteFaults = new CopyOnWriteArrayList<>();
     private final Map<String, Double> faultCounts = new ConcurrentSkipListMap<>();
 
     RoundRunner(Experiment experiment, MemoryDisks disks, boolean backToBack) {
@@ -35,6 +37,10 @@ final class RoundRunner {
     /** Returns the number of completed faults of each kind. */
     Map<String, Double> getFaultCounts() {
         return faultCounts;
+    }
+
+    List<AutomaticSwitches.SiteFault> getSiteFaults() {
+        return siteFaults;
     }
 
     int getFaultCount() {
@@ -87,7 +93,12 @@ final class RoundRunner {
                         }
                     }
                     context.waitRandomTime(registered ? MIN_WORKER_FAULT_DELAY_MS : 0, MAX_FAULT_DELAY_MS);
+                    long startMs = System.currentTimeMillis();
                     injectFault(fault, context);
+                    if (fault.kind().disablesSite()) {
+                        siteFaults.add(
+                                new AutomaticSwitches.SiteFault(fault.site(), startMs, System.currentTimeMillis()));
+                    }
                     faultCounts.merge(fault.kind().toString(), 1.0, Double::sum);
                 }
             } finally {

@@ -29,6 +29,7 @@ public record TestbedOptions(
         Map<String, String> mirrorMakerProperties,
         int checkpointTaskCount,
         int gatewayCount,
+        boolean automaticSwitch,
         @Nullable String producerTopics) {
     public static final String CURRENT_BROKER_VERSION = "4.4.0";
     public static final String OLDEST_BROKER_VERSION = "3.9.1";
@@ -99,6 +100,7 @@ public record TestbedOptions(
         private long budgetBitsPerSecond = 400_000_000;
         private int basePort;
         private int gatewayCount;
+        private boolean automaticSwitch;
         private @Nullable String producerTopics;
         private boolean workerIsolation;
         private Replicator replicator = Replicator.SITEMIRROR;
@@ -132,6 +134,12 @@ public record TestbedOptions(
         /** Gateways of the route {@link Testbed#ROUTE}, which starts at North. */
         public Builder gatewayCount(int count) {
             gatewayCount = count;
+            return this;
+        }
+
+        /** Whether the workers move that route when its site fails. */
+        public Builder automaticSwitch(boolean enabled) {
+            automaticSwitch = enabled;
             return this;
         }
 
@@ -236,6 +244,7 @@ public record TestbedOptions(
                     Map.copyOf(mirrorMakerProperties),
                     checkpointTaskCount,
                     gatewayCount,
+                    automaticSwitch,
                     producerTopics);
         }
     }

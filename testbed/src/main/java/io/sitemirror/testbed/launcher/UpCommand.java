@@ -38,6 +38,9 @@ final class UpCommand implements Runnable {
             description = "Gateways of the route 'default', which starts at north (default: 0).")
     private int gatewayCount;
 
+    @Option(names = "--manual-switch", description = "Move that route only with 'sitemirror switch'.")
+    private boolean manualSwitch;
+
     @Option(
             names = "--budget",
             paramLabel = "RATE",
@@ -107,6 +110,7 @@ final class UpCommand implements Runnable {
         TestbedOptions.Builder builder = TestbedOptions.builder(parent.getDirectory())
                 .jvmProfile(profile)
                 .gatewayCount(gatewayCount)
+                .automaticSwitch(!manualSwitch)
                 .workerIsolation(workerIsolation);
         brokerCount.ifPresent(builder::brokerCount);
         workerCount.ifPresent(builder::workerCount);

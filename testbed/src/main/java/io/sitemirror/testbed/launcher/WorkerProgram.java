@@ -102,6 +102,7 @@ record WorkerProgram(TestbedOptions options, PortLayout ports, TestbedDirectory 
         if (options.gatewayCount() > 0) {
             ObjectNode route = config.putObject("routes").putObject(Testbed.ROUTE);
             Testbed.SITES.forEach(route.putArray("sites")::add);
+            route.put("switch", options.automaticSwitch() ? "automatic" : "manual");
             Optional.ofNullable(options.producerTopics())
                     .ifPresent(pattern -> route.putArray("producer-topics").add(pattern));
         }

@@ -21,7 +21,7 @@ import io.sitemirror.worker.progress.IncidentLog;
 import io.sitemirror.worker.progress.MissingCopyTracker;
 import io.sitemirror.worker.progress.ProgressLog;
 import io.sitemirror.worker.retention.RetentionService;
-import io.sitemirror.worker.route.AutomaticSwitch;
+import io.sitemirror.worker.route.ElectionService;
 import io.sitemirror.worker.route.RouteService;
 import io.sitemirror.worker.runtime.DaemonThreads;
 import io.sitemirror.worker.runtime.ObservableValue;
@@ -279,7 +279,7 @@ final class Worker {
                 shared.internalTopics(),
                 problems);
         register(RouteService.start(routes, operations));
-        register(AutomaticSwitch.start(routes, operations));
+        register(new ElectionService(routes));
         register(new DigestService(
                         site,
                         config,

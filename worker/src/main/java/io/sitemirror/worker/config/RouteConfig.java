@@ -1,5 +1,6 @@
 package io.sitemirror.worker.config;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -13,9 +14,15 @@ public record RouteConfig(
 
         @Setting(
                 key = "switch",
-                description = "Who moves the route. The only value is `manual`: an operator runs `sitemirror switch`.",
+                description =
+                        "`manual`, or `automatic`: a [majority of the sites](gateway.md#automatic-switch) also moves the route.",
                 defaultValue = "manual")
         String switchMode,
+
+        @Setting(
+                description = "How long the active site must be lost before an automatic switch; at least 5 s.",
+                defaultValue = "10s")
+        Duration failureTimeout,
 
         @Setting(
                 description =
@@ -31,17 +38,20 @@ public record RouteConfig(
         List<NamePattern> producerTopics) {
     public static final int MAX_SLOT_COUNT = 37;
 
+    /** An answer is evidence for 3 s, and a new connection needs some more. */
+    private static final Duration MIN_FAILURE_TIMEOUT = Duration.ofSeconds(5);
+
     public RouteConfig {
         if (sites.isEmpty() || Set.copyOf(sites).size() < sites.size()) {
             throw new IllegalArgumentException("'sites' must list at least one site, and each once, found " + sites);
         }
         switchMode = switchMode.toLowerCase(Locale.ROOT);
-        if (switchMode.equals("automatic")) {
-            throw new IllegalArgumentException(
-                    "'switch: automatic' is not available in this release; set 'switch: manual', and move the route with 'sitemirror switch'");
+        if (!switchMode.equals("manual") && !switchMode.equals("automatic")) {
+            throw new IllegalArgumentException("'switch' must be 'manual' or 'automatic', found '" + switchMode + "'");
         }
-        if (!switchMode.equals("manual")) {
-            throw new IllegalArgumentException("'switch' must be 'manual', found '" + switchMode + "'");
+        if (failureTimeout.compareTo(MIN_FAILURE_TIMEOUT) < 0) {
+            throw new IllegalArgumentException(
+                    "'failure-timeout' must be at least 5s, found " + failureTimeout.toMillis() + "ms");
         }
     }
 

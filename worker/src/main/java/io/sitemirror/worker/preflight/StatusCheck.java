@@ -20,6 +20,7 @@ public final class StatusCheck {
             "position_rewind_overridden",
             "position_rewound",
             "position_overtaken",
+            "route_switched",
             "position_withheld",
             "share_group_not_mirrored");
 

@@ -18,6 +18,8 @@ public record Route(String name, int generation, String activeSite, SiteSlots sl
     /** The compacted topic of each site. Every generation has its own key, so a late write replaces no later one. */
     public static final String TOPIC = "__sitemirror.routes";
 
+    public static final String ELECTION_KEY_PREFIX = "elected/";
+
     private static final String KEY_PREFIX = "v1/";
     private static final Comparator<Route> ORDER = Comparator.comparingLong(Route::decisionTimeMs)
             .thenComparingInt(Route::generation)
@@ -56,6 +58,11 @@ public record Route(String name, int generation, String activeSite, SiteSlots sl
     /** Returns {@code v1/NAME/GENERATION/SITE/DECISION_TIME}. */
     public String encodeKey() {
         return KEY_PREFIX + name + "/" + generation + "/" + activeSite + "/" + decisionTimeMs;
+    }
+
+    /** Returns the key under which an elected site stores the site that this generation has replaced. */
+    public String encodeElectionKey() {
+        return ELECTION_KEY_PREFIX + encodeKey();
     }
 
     /** Returns {@code SLOT_COUNT SITE SITE ...}. */

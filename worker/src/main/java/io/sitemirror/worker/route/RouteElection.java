@@ -3,11 +3,9 @@ package io.sitemirror.worker.route;
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.config.RouteConfig;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +15,6 @@ import org.jspecify.annotations.Nullable;
  * vote counts once it is stored, and only while that outage lasts. The site that a majority votes for stores the next generation.
  */
 final class RouteElection {
-    static final Duration FAILURE_TIMEOUT = Duration.ofSeconds(10);
 
     /** An older report is not evidence that its site is available, or that its votes still count. */
     static final Duration REPORT_TIMEOUT = Duration.ofSeconds(3);
@@ -39,11 +36,24 @@ final class RouteElection {
         static final Step NONE = new Step(null, false, null);
     }
 
-    private record Report(List<Vote> votes, long requestNanos) {}
+    /**
+     * What a site's leader tells the others.
+     *
+     * @param votes those that count now
+     * @param refused whether gateways would not serve the site
+     */
+    record Report(List<Vote> votes, boolean refused) {
+        Report {
+            votes = List.copyOf(votes);
+        }
+    }
+
+    private record TimedReport(Report report, long requestNanos) {}
 
     private record Observation(Route route, long startNanos) {}
 
-    private final Map<String, Report> reports = new HashMap<>();
+    private final Map<String, Long> contactNanos = new HashMap<>();
+    private final Map<String, TimedReport> reports = new HashMap<>();
     private final Map<String, Observation> observations = new HashMap<>();
     private final String site;
 
@@ -51,12 +61,15 @@ final class RouteElection {
         this.site = site;
     }
 
-    /** Records that {@code peer} had brokers and {@code votes} after {@code requestNanos}. */
-    void recordReport(String peer, List<Vote> votes, long requestNanos) {
-        reports.merge(
-                peer,
-                new Report(List.copyOf(votes), requestNanos),
-                (known, added) -> added.requestNanos() - known.requestNanos() > 0 ? added : known);
+    /** Records that {@code peer} had brokers after {@code requestNanos}. {@code report} is null unless its leader answered. */
+    void recordAnswer(String peer, @Nullable Report report, long requestNanos) {
+        contactNanos.merge(peer, requestNanos, (known, added) -> added - known > 0 ? added : known);
+        if (report != null) {
+            reports.merge(
+                    peer,
+                    new TimedReport(report, requestNanos),
+                    (known, added) -> added.requestNanos() - known.requestNanos() > 0 ? added : known);
+        }
     }
 
     /** Starts every timeout again. A site that was itself stalled or cut off has not observed the others. */
@@ -64,15 +77,29 @@ final class RouteElection {
         observations.clear();
     }
 
-    /** {@code storedVote} is this site's last stored vote about the route, in any generation. */
-    Step planStep(MirrorConfig config, Route route, @Nullable Vote storedVote, long nowNanos, long nowMs) {
+    /**
+     * Returns what this site must do now.
+     *
+     * @param storedVote this site's last stored vote about the route, in any generation
+     * @param refused whether gateways would not serve this site
+     */
+    Step planStep(
+            MirrorConfig config, Route route, @Nullable Vote storedVote, boolean refused, long nowNanos, long nowMs) {
         RouteConfig settings = config.routes().get(route.name());
-        List<String> availableSites = new ArrayList<>(List.of(site));
-        config.getOtherSites(site).stream()
-                .filter(peer -> findAgeNanos(peer, nowNanos) < REPORT_TIMEOUT.toNanos())
-                .forEach(availableSites::add);
+        Map<String, Report> currentReports = new HashMap<>(Map.of(site, new Report(List.of(), refused)));
+        long availableCount = 1
+                + config.getOtherSites(site).stream()
+                        .filter(peer -> findAgeNanos(peer, nowNanos) < REPORT_TIMEOUT.toNanos())
+                        .count();
+        for (String peer : config.getOtherSites(site)) {
+
+            TimedReport last = reports.get(peer);
+            if (last != null && nowNanos - last.requestNanos() < REPORT_TIMEOUT.toNanos()) {
+                currentReports.put(peer, last.report());
+            }
+        }
         int majority = config.sites().size() / 2 + 1;
-        if (settings == null || availableSites.size() < majority) {
+        if (settings == null || availableCount < majority) {
             observations.remove(route.name());
             return Step.NONE;
         }
@@ -81,20 +108,23 @@ final class RouteElection {
                 (name, known) ->
                         known != null && known.route().equals(route) ? known : new Observation(route, nowNanos));
         long outageNanos = Math.min(nowNanos - observation.startNanos(), findAgeNanos(route.activeSite(), nowNanos));
-        if (route.activeSite().equals(site) || outageNanos < FAILURE_TIMEOUT.toNanos()) {
+        if (route.activeSite().equals(site)
+                || outageNanos < settings.failureTimeout().toNanos()) {
             return Step.NONE;
         }
         if (storedVote == null || !storedVote.replacedKey().equals(route.encodeKey())) {
+            // A vote cannot be changed, so it waits while an available site replaces its leader.
             return settings.sites().stream()
-                    .filter(candidate -> availableSites.contains(candidate)
+                    .filter(candidate -> currentReports.size() == availableCount
+                            && currentReports.containsKey(candidate)
+                            && !currentReports.get(candidate).refused()
                             && route.slots().sites().contains(candidate))
                     .findFirst()
                     .map(candidate -> new Step(new Vote(route.encodeKey(), candidate), false, null))
                     .orElse(Step.NONE);
         }
         long voteCount = 1
-                + availableSites.stream()
-                        .flatMap(peer -> Stream.ofNullable(reports.get(peer)))
+                + currentReports.values().stream()
                         .filter(report -> report.votes().contains(storedVote))
                         .count();
         boolean elected = storedVote.candidate().equals(site) && voteCount >= majority;
@@ -102,7 +132,7 @@ final class RouteElection {
     }
 
     private long findAgeNanos(String peer, long nowNanos) {
-        Report report = reports.get(peer);
-        return report == null ? Long.MAX_VALUE : nowNanos - report.requestNanos();
+        Long lastNanos = contactNanos.get(peer);
+        return lastNanos == null ? Long.MAX_VALUE : nowNanos - lastNanos;
     }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sitemirror.worker.testing.TestConfigs;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,13 +17,14 @@ class RouteConfigTest {
                 .getRoute("shop");
 
         assertThat(route)
-                .isEqualTo(new RouteConfig(List.of("east", "north"), "manual", 7, List.of(new NamePattern(".*"))));
+                .isEqualTo(new RouteConfig(
+                        List.of("east", "north"), "manual", Duration.ofSeconds(10), 7, List.of(new NamePattern(".*"))));
     }
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
-            shop: {sites: [north, east], switch: automatic} | 'switch: automatic' is not available
-            shop: {sites: [north, east], switch: never}     | 'switch' must be 'manual', found 'never'
+            shop: {sites: [north], failure-timeout: 2s}     | at least 5s, found 2000ms
+            shop: {sites: [north, east], switch: never}     | 'switch' must be 'manual' or 'automatic', found 'never'
             shop: {sites: []}                               | at least one site
             shop: {sites: [north, North]}                   | each once
             shop: {sites: [north, west]}                    | unknown site 'west'

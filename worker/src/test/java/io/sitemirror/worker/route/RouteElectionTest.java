@@ -114,8 +114,9 @@ class RouteElectionTest {
         RouteElection election = elections.computeIfAbsent(site, RouteElection::new);
         SITES.stream()
                 .filter(peer -> !peer.equals(site) && !cuts.contains(Set.of(site, peer)))
-                .forEach(peer -> election.recordReport(peer, publishedVotes.getOrDefault(peer, List.of()), nowNanos));
-        Step step = election.planStep(config, route, storedVotes.get(site), nowNanos, 1_000 * seconds);
+                .forEach(peer -> election.recordAnswer(
+                        peer, new RouteElection.Report(publishedVotes.getOrDefault(peer, List.of()), false), nowNanos));
+        Step step = election.planStep(config, route, storedVotes.get(site), false, nowNanos, 1_000 * seconds);
         if (step.vote() != null && !step.voteStored()) {
             storedVotes.put(site, step.vote());
         }
