@@ -1,5 +1,7 @@
 package io.sitemirror.gateway.api;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.sitemirror.gateway.transport.Request;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.HeartbeatRequestData;
@@ -10,6 +12,8 @@ import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.message.LeaveGroupResponseData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.message.SyncGroupResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.JoinGroupRequest;
 
 /** Serves the classic group protocol. The group's leader assigns virtual partitions, including placeholders. */
 final class ClassicGroupHandler {
@@ -24,10 +28,22 @@ final class ClassicGroupHandler {
     }
 
     CompletableFuture<JoinGroupResponseData> joinGroup(Request request, JoinGroupRequestData body) {
+        boolean ownsPartitions =
+                body.protocols().stream().anyMatch(protocol -> MemberMetadata.ownsPartitions(protocol.metadata()));
         body.protocols().forEach(protocol -> protocol.setMetadata(metadata.toLocalSubscription(protocol.metadata())));
-        // A former member's ID is rejected at once, so that it stops fetching.
+        // A former member that still fetches must be rejected, so that it drops its positions. Any other joins as a new
+        // one,
+        // because librdkafka pauses for over a second after a rejection.
+        boolean replacesId = !ownsPartitions && handover.findFormerSite(body.groupId(), body.memberId()) != null;
+        return sendJoin(request, body)
+                .thenCompose(response -> replacesId && response.errorCode() == Errors.UNKNOWN_MEMBER_ID.code()
+                        ? sendJoin(request, body.setMemberId(JoinGroupRequest.UNKNOWN_MEMBER_ID))
+                        : completedFuture(response));
+    }
+
+    private CompletableFuture<JoinGroupResponseData> sendJoin(Request request, JoinGroupRequestData body) {
         return (body.memberId().isEmpty()
-                        ? handover.awaitCommits(body.groupId(), Handover.CLASSIC_REBALANCE_AGE_MS)
+                        ? handover.awaitCommits(body.groupId())
                         : CompletableFuture.<Void>completedFuture(null))
                 .thenCompose(unused -> context.<JoinGroupResponseData>forwardMemberRequest(request, body))
                 .thenApply(response -> {
@@ -44,6 +60,9 @@ final class ClassicGroupHandler {
         body.assignments().forEach(member -> member.setAssignment(metadata.toLocalAssignment(member.assignment())));
         return context.<SyncGroupResponseData>forwardRequest(request, body).thenApply(response -> {
             handover.recordError(body.groupId(), response.errorCode());
+            if (response.errorCode() == Errors.NONE.code()) {
+                handover.recordGeneration(body);
+            }
             return response.setAssignment(metadata.toVirtualAssignment(response.assignment()));
         });
     }

@@ -104,6 +104,7 @@ public final class ClientSession implements RequestHandler {
 
     @Override
     public void close() {
+        fetches.close();
         context.broker().close();
     }
 

@@ -19,7 +19,9 @@ final class CommitCheck {
         STORE,
         /** It is acknowledged without being stored, which can only cause repeats. */
         DEFER,
-        /** It passes records that the group has not received. */
+        /** It passes records that the group has not received. Its consumer is rewound, and it counts as deferred. */
+        REWIND,
+        /** It passes such records, and its consumer is a member, or does not fetch through this gateway. */
         REFUSE
     }
 
@@ -75,27 +77,45 @@ final class CommitCheck {
 
     /** Decides about a commit whose connection has not confirmed the group's position. */
     CompletableFuture<Decision> decideFirst(
-            String clientId, PartitionLog log, long position, LocalPosition local, StartResolver.Start start) {
+            String clientId,
+            boolean member,
+            PartitionLog log,
+            long position,
+            LocalPosition local,
+            StartResolver.Start start) {
         Decision decision = decideSuccessor(
-                position, local, new SessionPositions.Entry(start.position(), start.committedOffset(), false));
+                position, local, new SessionPositions.Entry(start.position(), start.committedOffset(), false, false));
         ClientPositions clientPositions = context.site().clientPositions();
         TopicPartition partition = log.getPartition().topicPartition();
         Decision accepted = start.facts().getRewound() || clientPositions.wasOutOfRange(clientId, partition)
                 ? decision.withoutAdvance()
                 : decision;
+        long knownStart = clientPositions.findStart(clientId, partition, position);
+        long fetchStart = Math.min(position, knownStart);
         if (decision.action() != Action.STORE
                 || !decision.advances()
                 || start.position() < 0
+                || knownStart <= start.position()
                 || start.facts().getRunning()) {
             return completedFuture(accepted);
         }
-        long fetchStart = Math.min(position, clientPositions.findStart(clientId, partition));
+
         return context.site()
                 .lookup()
                 .findLocalPosition(log, fetchStart)
                 .thenCompose(first -> start.facts().getBeforeGap() && first.offset() > start.localOffset()
                         ? completedFuture(true)
                         : resolver.passesUnreadSegment(log, start, fetchStart, first.offset()))
-                .thenApply(unread -> unread ? new Decision(Action.REFUSE, -1, -1, false, false) : accepted);
+                .thenApply(unread -> {
+                    if (!unread) {
+                        return accepted;
+                    }
+                    // A member gets the group's position when it rejoins.
+                    boolean rewinds = !member && knownStart != ClientPositions.UNKNOWN_START;
+                    if (rewinds) {
+                        clientPositions.requestRewind(clientId, partition, position, start.position());
+                    }
+                    return new Decision(rewinds ? Action.REWIND : Action.REFUSE, -1, -1, false, false);
+                });
     }
 }

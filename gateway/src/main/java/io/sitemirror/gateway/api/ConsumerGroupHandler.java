@@ -34,14 +34,17 @@ final class ConsumerGroupHandler {
 
     CompletableFuture<ConsumerGroupHeartbeatResponseData> sendHeartbeat(
             Request request, ConsumerGroupHeartbeatRequestData body) {
+        if (body.memberEpoch() == 0 && handover.isAwaitingCommits(body.groupId())) {
+            // Both threads of a Java 4.4 consumer spin while its first heartbeat is pending.
+            return completedFuture(
+                    new ConsumerGroupHeartbeatResponseData().setErrorCode(Errors.COORDINATOR_LOAD_IN_PROGRESS.code()));
+        }
         ConsumerGroupHeartbeatRequestData localRequest = body.duplicate();
         if (body.topicPartitions() != null) {
             localRequest.setTopicPartitions(toLocalPartitions(body.topicPartitions()));
         }
-        return (body.memberEpoch() == 0
-                        ? handover.awaitCommits(body.groupId(), Handover.CONSUMER_REBALANCE_AGE_MS)
-                        : CompletableFuture.<Void>completedFuture(null))
-                .thenCompose(unused -> subscription.selectLocalTopics(request, body))
+        return subscription
+                .selectLocalTopics(request, body)
                 .thenCompose(topics -> context.<ConsumerGroupHeartbeatResponseData>forwardMemberRequest(
                         request, localRequest.setSubscribedTopicNames(topics)))
                 .thenCompose(local -> {

@@ -6,6 +6,7 @@ import io.sitemirror.gateway.log.FetchCursor;
 import io.sitemirror.gateway.log.PartitionLog;
 import io.sitemirror.gateway.log.UnmappedRecordException;
 import io.sitemirror.gateway.numbering.VirtualOffsets;
+import io.sitemirror.gateway.site.FetchRun;
 import io.sitemirror.gateway.transport.BrokerChannel;
 import io.sitemirror.gateway.transport.Reply;
 import io.sitemirror.gateway.transport.Request;
@@ -44,18 +45,24 @@ final class FetchHandler {
     private static final int MAX_OUTPUT_BYTES = 2 * MAX_LOCAL_BYTES;
 
     private static final int MAX_WAIT_MS = 30_000;
+    /** KafkaJS asks for 5 s, and rejoins its group only when all its fetches have returned. */
+    private static final int MAX_PLACEHOLDER_WAIT_MS = 1_000;
     /** The longest that a lookup delays the other partitions, and that they delay a partition after its lookup. */
     private static final int LOOKUP_WAIT_MS = 50;
 
     /** A requested partition that exists at this broker. */
-    private record Read(PartitionReader reader, FetchPartition request, PartitionData result) {}
+    private record Read(PartitionReader reader, FetchRun run, FetchPartition request, PartitionData result) {}
 
     private record LogId(Uuid topicId, int partition) {}
 
-    private final Map<TopicPartition, PartitionReader> readers = new HashMap<>();
+    /** This connection's progress in one local partition. */
+    private record Progress(String clientId, FetchRun run, PartitionReader reader) {}
+
+    private final Map<TopicPartition, Progress> progressByPartition = new HashMap<>();
     private final SessionContext context;
     private final TopicAccess access;
     private final Set<TopicPartition> outOfRangePartitions;
+    private boolean closed;
 
     /** {@code outOfRangePartitions} gets the local partitions in which the first position on this connection was deleted. */
     FetchHandler(SessionContext context, TopicAccess access, Set<TopicPartition> outOfRangePartitions) {
@@ -71,6 +78,13 @@ final class FetchHandler {
         }
         return access.checkTopics(request, body.topics(), FetchTopic::topic)
                 .thenCompose(errors -> new Fetch(request, body).start(errors));
+    }
+
+    void close() {
+        closed = true;
+        progressByPartition.forEach((partition, progress) ->
+                context.site().clientPositions().removeRun(progress.clientId(), partition, progress.run()));
+        progressByPartition.clear();
     }
 
     /** The state of one request. */
@@ -116,7 +130,9 @@ final class FetchHandler {
                 String topic, FetchPartition partition, PartitionData result, @Nullable Errors topicError) {
             PartitionLog log = context.getPartitions().findLog(topic, partition.partition());
             long position = partition.fetchOffset();
-            if (topicError != null) {
+            if (closed) {
+                setError(result, Errors.NOT_LEADER_OR_FOLLOWER);
+            } else if (topicError != null) {
                 setError(
                         result, topicError == Errors.LEADER_NOT_AVAILABLE ? Errors.NOT_LEADER_OR_FOLLOWER : topicError);
             } else if (position < 0) {
@@ -129,22 +145,40 @@ final class FetchHandler {
                 context.getPartitions().refreshMetadata();
                 setError(result, Errors.NOT_LEADER_OR_FOLLOWER);
             } else {
-                TopicPartition key = log.getPartition().topicPartition();
-                PartitionReader reader = readers.get(key);
-                if (reader == null || ((reader.hasFailed() || !reader.isAt(log, position)) && !reader.isBusy())) {
-                    if (reader == null) {
-                        context.site()
-                                .clientPositions()
-                                .recordStart(request.header().clientId(), key, position);
-                    }
-                    reader = new PartitionReader(context, log, position, reader);
-                    readers.put(key, reader);
-                }
-                if (reader.isAt(log, position)) {
-                    reads.add(new Read(reader, partition, result));
-                } else {
-                    shortenWait();
-                }
+                addRead(topic, log, partition, result);
+            }
+        }
+
+        private void addRead(String topic, PartitionLog log, FetchPartition partition, PartitionData result) {
+            String clientId = request.header().clientId();
+            TopicPartition key = log.getPartition().topicPartition();
+            long position = partition.fetchOffset();
+            Progress progress = progressByPartition.get(key);
+            if (progress == null || progress.reader().needsSuccessor(log, position)) {
+                context.site()
+                        .resets()
+                        .recordSeek(clientId, new TopicPartition(topic, partition.partition()), position);
+                progress = progress == null
+                        ? new Progress(
+                                clientId,
+                                context.site().clientPositions().addRun(clientId, key, position),
+                                new PartitionReader(context, log, position, null))
+                        : new Progress(
+                                progress.clientId(),
+                                progress.run(),
+                                new PartitionReader(context, log, position, progress.reader()));
+                progressByPartition.put(key, progress);
+            }
+            long rewindPosition = progress.run().recordFetch(position);
+            if (rewindPosition != FetchRun.NO_REWIND
+                    && context.site()
+                            .resets()
+                            .addReset(clientId, new TopicPartition(topic, partition.partition()), rewindPosition)) {
+                setError(result, Errors.OFFSET_OUT_OF_RANGE);
+            } else if (progress.reader().isAt(log, position)) {
+                reads.add(new Read(progress.reader(), progress.run(), partition, result));
+            } else {
+                shortenWait();
             }
         }
 
@@ -183,7 +217,8 @@ final class FetchHandler {
                 }
             }
             if (topics.isEmpty()) {
-                return context.awaitDelay(waitMs).thenApply(unused -> request.createReply(response));
+                return context.awaitDelay(Math.min(waitMs, MAX_PLACEHOLDER_WAIT_MS))
+                        .thenApply(unused -> request.createReply(response));
             }
             FetchRequestData localRequest = new FetchRequestData()
                     .setMaxWaitMs(waitMs)
@@ -240,6 +275,7 @@ final class FetchHandler {
                 try {
                     cursor.rewritePartition(local, read.result());
                     read.reader().markDelivered();
+                    read.run().advanceTo(cursor.getPosition());
                 } catch (UnmappedRecordException e) {
                     // The first record of each leader epoch is unknown until the next reader has asked the workers.
                     if (!e.isRetriable() || read.reader().followsFailure()) {

@@ -3,11 +3,14 @@ package io.sitemirror.gateway.api;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.sitemirror.gateway.site.MemberRegistry;
+import io.sitemirror.gateway.site.MovingGroup;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.HeartbeatResponseData;
+import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -16,13 +19,17 @@ import org.jspecify.annotations.Nullable;
  * positions. It is therefore told to rebalance, and {@link OffsetCommitHandler} stores its commit without a member.
  *
  * <p>That works only until the first member has rejoined. Members read on from memory until a time after the switch by which
- * each has sent a heartbeat, and are then told together. Gateways learn of a switch at about the same time.
+ * each has sent a heartbeat, and are then told together. Gateways learn of a switch at about the same time. A classic
+ * group that has used only this gateway proceeds as soon as all its members are ready.
  */
 final class Handover {
     /** These exceed the default heartbeat intervals. */
     static final long CLASSIC_REBALANCE_AGE_MS = 3_300;
 
     static final long CONSUMER_REBALANCE_AGE_MS = 5_300;
+
+    /** Until then, the heartbeats of a {@link MovingGroup} succeed, because KafkaJS fetches nothing while one is pending. */
+    static final long READING_AGE_MS = 2_500;
 
     /** How long after that time a join waits for the other members' commits. */
     static final long COMMIT_WAIT_MS = 600;
@@ -80,9 +87,31 @@ final class Handover {
         members.removeMember(groupId, memberId);
     }
 
-    /** Completes when the former members of the group have had the time to commit. */
-    CompletableFuture<Void> awaitCommits(String groupId, long rebalanceAgeMs) {
-        return hasRunElsewhere(groupId) ? awaitAge(rebalanceAgeMs + COMMIT_WAIT_MS) : completedFuture(null);
+    /** Records that the coordinator has accepted {@code request}. */
+    void recordGeneration(SyncGroupRequestData request) {
+        members.recordGeneration(
+                context.route(),
+                request.groupId(),
+                request.generationId(),
+                request.assignments().stream()
+                        .map(SyncGroupRequestData.SyncGroupRequestAssignment::memberId)
+                        .toList());
+    }
+
+    /** Completes when a classic member may join, because the former members have committed or have had the time to. */
+    CompletableFuture<Void> awaitCommits(String groupId) {
+        if (!hasRunElsewhere(groupId)) {
+            return completedFuture(null);
+        }
+        MovingGroup group = members.findMovingGroup(context.route(), groupId);
+        return group == null
+                ? awaitAge(CLASSIC_REBALANCE_AGE_MS + COMMIT_WAIT_MS)
+                : awaitStep(group.addJoin(), READING_AGE_MS + CLASSIC_REBALANCE_AGE_MS + COMMIT_WAIT_MS);
+    }
+
+    /** Returns whether a KIP-848 member must not join yet, because the former members can still commit. */
+    boolean isAwaitingCommits(String groupId) {
+        return context.site().getAgeMs() < CONSUMER_REBALANCE_AGE_MS + COMMIT_WAIT_MS && hasRunElsewhere(groupId);
     }
 
     /** A classic member's next heartbeat cannot be requested, so the answer to this one is delayed. */
@@ -92,7 +121,13 @@ final class Handover {
         if (!isUnknownMember(response.errorCode()) || findFormerSite(request.groupId(), request.memberId()) == null) {
             return completedFuture(response);
         }
-        return awaitAge(CLASSIC_REBALANCE_AGE_MS)
+        MovingGroup group = members.findMovingGroup(context.route(), request.groupId());
+        if (group != null && context.site().getAgeMs() < READING_AGE_MS) {
+            return completedFuture(response.setErrorCode(Errors.NONE.code()));
+        }
+        return (group == null
+                        ? awaitAge(CLASSIC_REBALANCE_AGE_MS)
+                        : awaitStep(group.addHeartbeat(request.memberId()), READING_AGE_MS + CLASSIC_REBALANCE_AGE_MS))
                 .thenApply(unused -> response.setErrorCode(Errors.REBALANCE_IN_PROGRESS.code()));
     }
 
@@ -124,6 +159,11 @@ final class Handover {
         }
         return result.setHeartbeatIntervalMs(REVOCATION_HEARTBEAT_INTERVAL_MS)
                 .setAssignment(new ConsumerGroupHeartbeatResponseData.Assignment());
+    }
+
+    private CompletableFuture<Void> awaitStep(CompletableFuture<Void> step, long maxAgeMs) {
+        return context.awaitAll(
+                List.of(step), Math.max(0, maxAgeMs - context.site().getAgeMs()));
     }
 
     private CompletableFuture<Void> awaitAge(long ageMs) {

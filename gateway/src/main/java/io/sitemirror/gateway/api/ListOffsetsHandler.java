@@ -63,8 +63,15 @@ final class ListOffsetsHandler {
                 topicResult.partitions().add(result);
                 PartitionLog log = context.getPartitions().findLog(topic.name(), partition.partitionIndex());
                 Errors error = topicErrors.get(topic.name());
+                Long resetPosition = context.site()
+                        .resets()
+                        .findPosition(
+                                request.header().clientId(),
+                                new TopicPartition(topic.name(), partition.partitionIndex()));
                 if (error != null) {
                     result.setErrorCode(error.code());
+                } else if (resetPosition != null) {
+                    result.setOffset(resetPosition);
                 } else if (log == null && context.brokerId() == SessionContext.ANY_BROKER) {
                     boolean asksForBound = partition.timestamp() == ListOffsetsRequest.EARLIEST_TIMESTAMP
                             || partition.timestamp() == ListOffsetsRequest.LATEST_TIMESTAMP;

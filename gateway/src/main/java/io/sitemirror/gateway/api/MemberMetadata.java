@@ -33,6 +33,17 @@ final class MemberMetadata {
         this.partitions = partitions;
     }
 
+    /** An eager member has revoked all its partitions before it joins. */
+    static boolean ownsPartitions(byte[] subscription) {
+        try {
+            return !ConsumerProtocol.deserializeSubscription(ByteBuffer.wrap(subscription))
+                    .ownedPartitions()
+                    .isEmpty();
+        } catch (SchemaException lacksFields) {
+            return false;
+        }
+    }
+
     byte[] toLocalSubscription(byte[] subscription) {
         return appendTrailer(
                 convertSubscription(subscription, namespace::listLocalTopics, this::findLocalPartition), subscription);

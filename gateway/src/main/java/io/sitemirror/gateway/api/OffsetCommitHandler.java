@@ -177,6 +177,7 @@ final class OffsetCommitHandler {
                     commit.decision = new Decision(Action.STORE, position, -1, false, true);
                 } else if (formerSite == null
                         && previous != null
+                        && (isMember() || !previous.queried())
                         && (previous.confirmed() || CommitCheck.isUndecidable(position, local))) {
                     commit.decision = CommitCheck.decideSuccessor(position, local, previous);
                 } else {
@@ -202,8 +203,8 @@ final class OffsetCommitHandler {
                         }
                         // A rewind that arrives later supersedes these commits, so the workers need not wait for other
                         // sites.
-                        GroupStartQuery.Builder query = GroupStartQuery.newBuilder()
-                                .setGroup(body.groupId())
+                        GroupStartQuery.Builder query = resolver.createQuery(
+                                        body.groupId(), handover.hasRunElsewhere(body.groupId()))
                                 .setMaxAgeMs(Long.MAX_VALUE)
                                 .setFormerSite(Objects.requireNonNullElse(formerSite, ""));
                         var starts = resolver.resolveStarts(
@@ -214,6 +215,7 @@ final class OffsetCommitHandler {
                                 .map(commit -> requireNonNull(starts.get(commit.log))
                                         .thenCompose(start -> check.decideFirst(
                                                 request.header().clientId(),
+                                                isMember(),
                                                 commit.log,
                                                 commit.request.committedOffset(),
                                                 commit.lookup.join(),
@@ -251,13 +253,15 @@ final class OffsetCommitHandler {
                 switch (decision.action()) {
                     case STORE -> stored.add(commit);
                     case DEFER -> commit.result.setErrorCode(Errors.NONE.code());
+                    case REWIND -> {
+                        commit.result.setErrorCode(Errors.NONE.code());
+                        reportUnreadRecords(commit, "Its consumer is returned to them");
+                    }
                     case REFUSE -> {
                         commit.result.setErrorCode(Errors.UNKNOWN_MEMBER_ID.code());
-                        reportFailure(
-                                commit.virtual,
-                                new KafkaException(
-                                        "Its commit passes records of " + commit.log
-                                                + " that its former site lacks. Restart an assign() consumer, which then receives them"));
+                        reportUnreadRecords(
+                                commit,
+                                "A member rejoins. An assign() consumer must fetch and commit through the same gateway");
                     }
                 }
             }
@@ -296,10 +300,20 @@ final class OffsetCommitHandler {
                                 body.groupId(),
                                 commit.virtual,
                                 new SessionPositions.Entry(
-                                        commit.request.committedOffset(), decision.offset(), decision.confirmed()));
+                                        commit.request.committedOffset(),
+                                        decision.offset(),
+                                        decision.confirmed(),
+                                        /* queried= */ false));
                     }
                 });
             });
+        }
+
+        private void reportUnreadRecords(PartitionCommit commit, String consequence) {
+            reportFailure(
+                    commit.virtual,
+                    new KafkaException("Its commit passes records of " + commit.log + " that its former site lacks. "
+                            + consequence));
         }
 
         private boolean isMember() {

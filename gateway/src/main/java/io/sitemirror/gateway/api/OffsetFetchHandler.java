@@ -113,12 +113,12 @@ final class OffsetFetchHandler {
                             partition, new OffsetFetchResponsePartition().setCommittedOffset(VirtualOffsets.BEGINNING));
                 }
             }
+            boolean ranElsewhere = handover.hasRunElsewhere(body.groupId());
             // The group's last commits and rewinds before the switch must have arrived.
-            GroupStartQuery.Builder query = GroupStartQuery.newBuilder()
-                    .setGroup(body.groupId())
+            GroupStartQuery.Builder query = resolver.createQuery(body.groupId(), ranElsewhere)
                     .setMaxAgeMs(context.site().getAgeMs());
             var starts = resolver.resolveStarts(query, logs.values(), commits);
-            boolean ranElsewhere = handover.hasRunElsewhere(body.groupId());
+
             starts.replaceAll(
                     (log, start) -> start.thenCompose(result -> replaceResetPolicy(log, result, ranElsewhere)));
             return context.awaitAll(starts.values()).thenCompose(unused -> {
@@ -167,7 +167,8 @@ final class OffsetFetchHandler {
                     new SessionPositions.Entry(
                             position,
                             start.committedOffset(),
-                            VirtualOffsets.isSameEpoch(start.position(), start.localPosition())));
+                            VirtualOffsets.isSameEpoch(start.position(), start.localPosition()),
+                            /* queried= */ true));
             return new OffsetFetchResponsePartition()
                     .setCommittedOffset(position)
                     .setMetadata(start.metadata());

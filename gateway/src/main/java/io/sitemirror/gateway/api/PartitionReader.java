@@ -45,12 +45,8 @@ final class PartitionReader {
     }
 
     /** A reader is kept during its lookup and for a while after a failure, which bounds the lookups that a client causes. */
-    boolean isBusy() {
-        return !lookup.isDone() || (failed && System.nanoTime() - retryTimeNanos < 0);
-    }
-
-    boolean hasFailed() {
-        return failed;
+    boolean needsSuccessor(PartitionLog currentLog, long position) {
+        return lookup.isDone() && (failed ? System.nanoTime() - retryTimeNanos >= 0 : !isAt(currentLog, position));
     }
 
     /** Returns whether the previous reader has failed, and no fetch has succeeded since. */

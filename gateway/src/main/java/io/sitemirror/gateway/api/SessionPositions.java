@@ -13,8 +13,10 @@ final class SessionPositions {
      * @param committedOffset the broker's offset at that time
      * @param confirmed whether the group has received all records of this site's log below {@code position}, or has chosen
      *     to pass them. That is unknown while the position is in a leader epoch which the copy has not reached.
+     * @param queried whether it is an answer to OffsetFetch. A new member starts there, but an {@code assign()} consumer
+     *     can have asked while it runs.
      */
-    record Entry(long position, long committedOffset, boolean confirmed) {}
+    record Entry(long position, long committedOffset, boolean confirmed, boolean queried) {}
 
     private final Map<TopicPartition, Entry> entries = new HashMap<>();
     private String groupId = "";

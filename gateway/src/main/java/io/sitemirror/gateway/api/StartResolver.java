@@ -38,6 +38,9 @@ final class StartResolver {
     /** The last version with one group, and the first that waits for transactions, in which translations are committed. */
     private static final int LOCAL_VERSION = 7;
 
+    /** Covers the time in which gateways learn of a switch, and the error of the clock that has decided it. */
+    private static final long SWITCH_MARGIN_MS = 60_000;
+
     /**
      * Where a consumer of the group must start in one partition.
      *
@@ -65,6 +68,16 @@ final class StartResolver {
 
     StartResolver(SessionContext context) {
         this.context = context;
+    }
+
+    /** {@code ranElsewhere} tells whether this gateway has seen the group at another site. */
+    GroupStartQuery.Builder createQuery(String groupId, boolean ranElsewhere) {
+        GroupStartQuery.Builder query =
+                GroupStartQuery.newBuilder().setGroup(groupId).setRanElsewhere(ranElsewhere);
+        long decisionAgeMs = System.currentTimeMillis() - context.route().decisionTimeMs();
+        return context.route().generation() == 1
+                ? query
+                : query.setSwitchAgeMs(Math.max(context.site().getAgeMs(), decisionAgeMs - SWITCH_MARGIN_MS));
     }
 
     /** Reads the group's offsets in the local {@code partitions}, or in all if that is null. */

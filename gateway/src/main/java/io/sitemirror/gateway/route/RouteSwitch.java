@@ -77,6 +77,7 @@ public final class RouteSwitch {
                             && !latest.activeSite().equals(route.activeSite())
                             && reachableSites.contains(latest.activeSite())) {
                         awaitTarget(route.activeSite());
+                        route = latest.createSuccessor(route.activeSite(), sites, System.currentTimeMillis());
                     }
                     break;
                 }

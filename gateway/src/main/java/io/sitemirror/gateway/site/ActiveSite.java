@@ -57,6 +57,7 @@ public final class ActiveSite implements AutoCloseable {
                         new SearchingLookup(brokers),
                         workers,
                         memory.getMembers(),
+                        memory.getResets(),
                         new ClientPositions(),
                         startNanos));
     }

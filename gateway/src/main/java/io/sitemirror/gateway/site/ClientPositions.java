@@ -1,57 +1,91 @@
 package io.sitemirror.gateway.site;
 
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 
 /**
  * What links the requests of one client ID across its connections to the active site. Fetch and ListOffsets name no group.
- * Thread-safe.
+ * Several consumers can share an ID, so each result is the one that passes the fewest records. Thread-safe.
  */
 public final class ClientPositions {
+    /** The result of {@link #findStart} for a position that no open connection has fetched. */
+    public static final long UNKNOWN_START = Long.MAX_VALUE;
+
     private static final int MAX_ENTRY_COUNT = 1_000_000;
-    private static final long OUT_OF_RANGE = Long.MAX_VALUE - 1;
 
-    /** A hash keeps the entry of a long client ID small. A collision raises a position, which is the safe side. */
-    private record Key(int clientIdHash, TopicPartition partition) {}
-
-    private final Map<Key, Long> fetchStarts = new ConcurrentHashMap<>();
-    private final Map<Key, Long> checkpoints = new ConcurrentHashMap<>();
-
-    /** Records where a connection has begun to fetch. The client has received the later records from this site. */
-    public void recordStart(String clientId, TopicPartition partition, long position) {
-        raisePosition(fetchStarts, clientId, partition, position);
+    /** A hash keeps the entry of a long client ID small. A collision has the effect of a shared ID. */
+    private record Key(int clientIdHash, TopicPartition partition) {
+        Key(String clientId, TopicPartition partition) {
+            this(clientId.hashCode(), partition);
+        }
     }
 
-    /** Returns the highest start. It exceeds every position if the client has not fetched {@code partition} here, or was out of range. */
-    public long findStart(String clientId, TopicPartition partition) {
-        return fetchStarts.getOrDefault(new Key(clientId.hashCode(), partition), Long.MAX_VALUE);
+    private final Map<Key, List<FetchRun>> runs = new ConcurrentHashMap<>();
+    private final Set<Key> outOfRangeKeys = ConcurrentHashMap.newKeySet();
+    private final Map<Key, Long> checkpoints = new ConcurrentHashMap<>();
+
+    /** Records where a connection has begun to fetch. It must call {@link #removeRun} when it closes. */
+    public FetchRun addRun(String clientId, TopicPartition partition, long position) {
+        FetchRun run = new FetchRun(position);
+        runs.merge(
+                new Key(clientId, partition),
+                List.of(run),
+                (known, added) -> Stream.concat(known.stream(), added.stream()).toList());
+        return run;
+    }
+
+    public void removeRun(String clientId, TopicPartition partition, FetchRun run) {
+        runs.computeIfPresent(new Key(clientId, partition), (key, known) -> {
+            List<FetchRun> others =
+                    known.stream().filter(other -> !other.equals(run)).toList();
+            return others.isEmpty() ? null : others;
+        });
+    }
+
+    /** Returns the position from which a client that is at {@code position} has received its records from this site. */
+    public long findStart(String clientId, TopicPartition partition, long position) {
+        return findRuns(clientId, partition, position)
+                .mapToLong(FetchRun::getStartPosition)
+                .max()
+                .orElse(UNKNOWN_START);
+    }
+
+    /** Returns each consumer that can be the one at {@code position} to {@code rewindPosition}, if it began after that. */
+    public void requestRewind(String clientId, TopicPartition partition, long position, long rewindPosition) {
+        findRuns(clientId, partition, position).forEach(run -> run.requestRewind(rewindPosition));
     }
 
     /** Records that the client's first position was deleted here. Its reset policy can then pass any record. */
     public void recordOutOfRange(String clientId, TopicPartition partition) {
-        recordStart(clientId, partition, OUT_OF_RANGE);
+        if (outOfRangeKeys.size() >= MAX_ENTRY_COUNT) {
+            outOfRangeKeys.clear();
+        }
+        outOfRangeKeys.add(new Key(clientId, partition));
     }
 
     public boolean wasOutOfRange(String clientId, TopicPartition partition) {
-        return findStart(clientId, partition) == OUT_OF_RANGE;
+        return outOfRangeKeys.contains(new Key(clientId, partition));
     }
 
     /** Records that OffsetFetch has given the client a position beyond its group's committed offset. */
     public void recordCheckpoint(String clientId, TopicPartition partition, long position) {
-        raisePosition(checkpoints, clientId, partition, position);
+        if (checkpoints.size() >= MAX_ENTRY_COUNT) {
+            checkpoints.clear();
+        }
+        checkpoints.merge(new Key(clientId, partition), position, Math::max);
     }
 
     /** Returns the highest such position, or 0. */
     public long findCheckpoint(String clientId, TopicPartition partition) {
-        return checkpoints.getOrDefault(new Key(clientId.hashCode(), partition), 0L);
+        return checkpoints.getOrDefault(new Key(clientId, partition), 0L);
     }
 
-    private static void raisePosition(
-            Map<Key, Long> positions, String clientId, TopicPartition partition, long position) {
-        if (positions.size() >= MAX_ENTRY_COUNT) {
-            positions.clear();
-        }
-        positions.merge(new Key(clientId.hashCode(), partition), position, Math::max);
+    private Stream<FetchRun> findRuns(String clientId, TopicPartition partition, long position) {
+        return runs.getOrDefault(new Key(clientId, partition), List.of()).stream()
+                .filter(run -> run.includes(position));
     }
 }

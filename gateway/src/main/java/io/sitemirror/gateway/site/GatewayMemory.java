@@ -15,6 +15,7 @@ public final class GatewayMemory implements AutoCloseable {
     private static final Duration LOAD_TIMEOUT = Duration.ofSeconds(3);
 
     private final MemberRegistry members = new MemberRegistry(System::nanoTime);
+    private final PendingResets resets = new PendingResets();
     private final Map<String, TopicTail> tails = new HashMap<>();
     private final Set<String> unrestoredSites = ConcurrentHashMap.newKeySet();
     private final long startNanos = System.nanoTime();
@@ -34,6 +35,10 @@ public final class GatewayMemory implements AutoCloseable {
 
     MemberRegistry getMembers() {
         return members;
+    }
+
+    PendingResets getResets() {
+        return resets;
     }
 
     HistoryWitness getWitness() {

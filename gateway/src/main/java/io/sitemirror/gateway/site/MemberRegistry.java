@@ -2,6 +2,7 @@ package io.sitemirror.gateway.site;
 
 import io.sitemirror.worker.route.Route;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -31,6 +32,15 @@ public final class MemberRegistry {
         }
     }
 
+    /** The members of one generation of a classic group, and their handover to {@code movedRoute} once that has begun. */
+    private record Roster(
+            Route route,
+            int generationId,
+            List<String> memberIds,
+            @Nullable Route movedRoute,
+            @Nullable MovingGroup move) {}
+
+    private final Map<String, Roster> rosters = new ConcurrentHashMap<>();
     private final Map<MemberKey, Membership> memberships = new ConcurrentHashMap<>();
     private final Map<GroupKey, Long> groupContactNanos = new ConcurrentHashMap<>();
     private final LongSupplier nanoClock;
@@ -60,6 +70,31 @@ public final class MemberRegistry {
         }
     }
 
+    /** Records a successful SyncGroup request. {@code memberIds} is empty unless it was the leader's. */
+    public void recordGeneration(Route route, String groupId, int generationId, List<String> memberIds) {
+        rosters.compute(groupId, (unused, known) -> {
+            if (!memberIds.isEmpty() && rosters.size() < MAX_ENTRY_COUNT && isComplete(groupId, memberIds)) {
+                return new Roster(route, generationId, memberIds, null, null);
+            }
+            return known != null && known.route().equals(route) && known.generationId() == generationId ? known : null;
+        });
+    }
+
+    /** Returns null unless all of the group's last members have joined through this gateway, before {@code route}. */
+    public @Nullable MovingGroup findMovingGroup(Route route, String groupId) {
+        Roster roster = rosters.computeIfPresent(
+                groupId,
+                (unused, known) -> route.supersedes(known.route()) && route.supersedes(known.movedRoute())
+                        ? new Roster(
+                                known.route(),
+                                known.generationId(),
+                                known.memberIds(),
+                                route,
+                                new MovingGroup(known.memberIds().size()))
+                        : known);
+        return roster == null ? null : roster.move();
+    }
+
     public void removeMember(String groupId, String memberId) {
         memberships.remove(new MemberKey(groupId, memberId));
     }
@@ -81,10 +116,17 @@ public final class MemberRegistry {
                         !site.equals(route.activeSite()) && groupContactNanos.containsKey(new GroupKey(groupId, site)));
     }
 
+    private boolean isComplete(String groupId, List<String> memberIds) {
+        return memberIds.stream().allMatch(memberId -> memberships.containsKey(new MemberKey(groupId, memberId)));
+    }
+
     private void removeExpiredEntries(long nowNanos) {
         long lastNanos = sweepNanos.get();
         if (nowNanos - lastNanos > SWEEP_INTERVAL.toNanos() && sweepNanos.compareAndSet(lastNanos, nowNanos)) {
             memberships.values().removeIf(membership -> membership.isExpired(nowNanos));
+            rosters.entrySet()
+                    .removeIf(entry -> entry.getValue().memberIds().stream()
+                            .noneMatch(memberId -> memberships.containsKey(new MemberKey(entry.getKey(), memberId))));
             groupContactNanos.values().removeIf(contactNanos -> nowNanos - contactNanos > GROUP_RETENTION.toNanos());
         }
     }

@@ -15,6 +15,7 @@ public record SiteContext(
         OffsetLookup lookup,
         Workers workers,
         MemberRegistry members,
+        PendingResets resets,
         ClientPositions clientPositions,
         long startNanos) {
     /** Returns the time since {@link #startNanos}. */

@@ -9,20 +9,30 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sitemirror.gateway.numbering.VirtualOffsets;
 import io.sitemirror.worker.route.Route;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor;
+import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.HeartbeatResponseData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A member that has run at North reaches a coordinator that does not know it. */
 class HandoverTest extends GroupScenario {
+    private static final Route FORMER_ROUTE = new Route(ROUTE.name(), 2, "north", ROUTE.slots(), 0);
+
     @BeforeEach
     void moveMember() {
-        site.members.recordMember(new Route(ROUTE.name(), 2, "north", ROUTE.slots(), 0), "billing", "member", 10_000);
+        site.members.recordMember(FORMER_ROUTE, "billing", "member", 10_000);
         site.memberError = Errors.UNKNOWN_MEMBER_ID;
         site.storeCopyOffset(4);
     }
@@ -54,6 +64,50 @@ class HandoverTest extends GroupScenario {
 
         ConsumerGroupHeartbeatResponseData last = callSession(session, request.setTopicPartitions(List.of()), 1);
         assertThat(last.errorCode()).isEqualTo(Errors.UNKNOWN_MEMBER_ID.code());
+    }
+
+    @Test
+    void consumerProtocolMemberRetriesItsJoinWhileOthersCanCommit() throws Exception {
+        site.ageMs = -60_000;
+        reconnect();
+
+        ConsumerGroupHeartbeatResponseData response =
+                callSession(session, new ConsumerGroupHeartbeatRequestData().setGroupId("billing"), 1);
+        assertThat(response.errorCode()).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
+    }
+
+    @Test
+    void knownGroupReadsOnAndJoinsAsSoonAsAllItsMembersDo() throws Exception {
+        site.members.recordMember(FORMER_ROUTE, "billing", "second", 10_000);
+        site.members.recordGeneration(FORMER_ROUTE, "billing", 4, List.of("member", "second"));
+        site.ageMs = -600_000;
+        reconnect();
+        assertThat(sendHeartbeat("member")).isEqualTo(Errors.NONE);
+
+        CompletableFuture<ApiMessage> first = startJoin("member", List.of());
+        SimulatedSite.awaitIdleSessions();
+        assertThat(first).isNotDone();
+        assertThat(List.of(startJoin("second", List.of()), first))
+                .map(join -> ((JoinGroupResponseData) join.get(40, TimeUnit.SECONDS)).memberId())
+                .containsOnly("successor");
+    }
+
+    @Test
+    void groupWithAMemberAtAnotherGatewayIsNotKnown() {
+        site.members.recordGeneration(FORMER_ROUTE, "billing", 4, List.of("member", "stranger"));
+        assertThat(site.members.findMovingGroup(ROUTE, "billing")).isNull();
+
+        site.members.recordGeneration(FORMER_ROUTE, "billing", 5, List.of("member"));
+        site.members.recordGeneration(FORMER_ROUTE, "billing", 6, List.of());
+        assertThat(site.members.findMovingGroup(ROUTE, "billing")).isNull();
+    }
+
+    @Test
+    void memberThatOwnsPartitionsIsToldThatItHasLostThem() throws Exception {
+        ApiMessage response =
+                startJoin("member", List.of(new TopicPartition("orders", 0))).get();
+
+        assertThat(((JoinGroupResponseData) response).errorCode()).isEqualTo(Errors.UNKNOWN_MEMBER_ID.code());
     }
 
     @Test
@@ -92,6 +146,21 @@ class HandoverTest extends GroupScenario {
     void groupWithoutACheckpointStartsAtTheBeginningOnAnyConnection() throws Exception {
         site.commits.clear();
         assertThat(fetchPosition()).isEqualTo(VirtualOffsets.BEGINNING);
+    }
+
+    private CompletableFuture<ApiMessage> startJoin(String memberId, List<TopicPartition> ownedPartitions) {
+        JoinGroupRequestData request = new JoinGroupRequestData()
+                .setGroupId("billing")
+                .setMemberId(memberId)
+                .setProtocolType("consumer");
+        request.protocols()
+                .add(new JoinGroupRequestData.JoinGroupRequestProtocol()
+                        .setName("range")
+                        .setMetadata(Utils.toArray(
+                                ConsumerProtocol.serializeSubscription(new ConsumerPartitionAssignor.Subscription(
+                                        List.of("orders"), null, ownedPartitions)))));
+        reconnect();
+        return SimulatedSite.startCall(session, SimulatedSite.encodeRequest(request, 5));
     }
 
     private void assertRefused(long position) throws Exception {

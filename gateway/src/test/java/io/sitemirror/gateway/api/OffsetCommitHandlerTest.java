@@ -8,7 +8,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sitemirror.gateway.numbering.VirtualOffsets;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -56,14 +63,75 @@ class OffsetCommitHandlerTest extends GroupScenario {
         assertThat(site.getCopyOffset()).isEqualTo(4);
 
         assertThat(fetchPosition()).isEqualTo(toPosition(104));
-        assertThat(commitPosition(IN_REPLACEMENT)).isEqualTo(Errors.NONE);
+        assertThat(commitAsMember(COPY_PARTITION, IN_REPLACEMENT)).isEqualTo(Errors.NONE);
+    }
+
+    @Test
+    void queryOfTheCommittedOffsetIsNoEvidenceThatAnAssigningConsumerHasStartedThere() throws Exception {
+        site.storeCopyOffset(4);
+        replaceTail();
+        fetchPosition();
+
+        assertThat(commitPosition(IN_REPLACEMENT)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+        assertThat(site.getCopyOffset()).isEqualTo(4);
+    }
+
+    @Test
+    void runningAssigningConsumerIsRewoundToALostTail() throws Exception {
+        ClientSession reader = passLostTail();
+
+        assertThat(listLatestOffset(reader)).isEqualTo(toPosition(104));
+        long position = readToEnd(reader, toPosition(104));
+        assertThat(commitPosition(position)).isEqualTo(Errors.NONE);
+        assertThat(site.getCopyOffset()).isEqualTo(20);
+        assertThat(listLatestOffset(reader)).isEqualTo(position);
+    }
+
+    @Test
+    void resetOnAnotherConnectionIsRewoundToo() throws Exception {
+        passLostTail().close();
+
+        assertThat(listLatestOffset(openReader())).isEqualTo(toPosition(104));
+    }
+
+    @Test
+    void consumerWhoseResetWentToAnotherGatewayIsRewoundAgain() throws Exception {
+        passLostTail().close();
+        ClientSession reader = openReader();
+        long latest = VirtualOffsets.encodeOffset(0, 1, 116);
+        fetchRecords(reader, latest);
+        commitPosition(latest);
+
+        assertThat(site.getCopyOffset()).isEqualTo(4);
+        assertThat(fetchRecords(reader, latest).errorCode()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE.code());
+    }
+
+    @Test
+    void consumerWithTheSameClientIdIsNoEvidenceWhileItIsBehind() throws Exception {
+        site.storeCopyOffset(4);
+        fetchRecords(openReader(), toPosition(104));
+        replaceTail();
+
+        assertThat(commitPosition(IN_REPLACEMENT)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+    }
+
+    @Test
+    void onlyTheConsumerThatHasPassedTheTailIsRewoundAmongThoseOfOneClientId() throws Exception {
+        ClientSession passing = passLostTail();
+        ClientSession complete = openReader();
+        long position = readToEnd(complete, toPosition(100));
+        commitPosition(position);
+
+        assertThat(site.getCopyOffset()).isEqualTo(4);
+        assertThat(fetchRecords(complete, position).errorCode()).isZero();
+        assertThat(fetchRecords(passing, position).errorCode()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE.code());
     }
 
     @Test
     void consumerThatHasFetchedALostTailHerePassesIt() throws Exception {
         site.storeCopyOffset(4);
         replaceTail();
-        callSession(session, SampleRequests.createFetch(COPY_PARTITION, toPosition(106)), 12);
+        readToEnd(session, toPosition(106));
         assertThat(commitPosition(IN_REPLACEMENT)).isEqualTo(Errors.NONE);
     }
 
@@ -108,6 +176,42 @@ class OffsetCommitHandlerTest extends GroupScenario {
         assertThat(sendCommit(SampleRequests.createCommit(PLACEHOLDER, toPosition(5))))
                 .isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
         assertThat(commitAsMember(PLACEHOLDER, toPosition(5))).isEqualTo(Errors.NONE);
+    }
+
+    /** Returns the connection of a consumer that has come from the replacement, and has been told to reset its position. */
+    private ClientSession passLostTail() throws Exception {
+        site.storeCopyOffset(4);
+        replaceTail();
+        ClientSession reader = openReader();
+        long position = readToEnd(reader, IN_REPLACEMENT);
+        assertThat(commitPosition(position)).isEqualTo(Errors.NONE);
+        assertThat(site.getCopyOffset()).isEqualTo(4);
+        assertThat(fetchRecords(reader, position).errorCode()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE.code());
+        return reader;
+    }
+
+    private ClientSession openReader() {
+        return site.openSession(ListenerRole.CONSUMERS, SimulatedSite.BROKER_ID);
+    }
+
+    private static PartitionData fetchRecords(ClientSession reader, long position) throws Exception {
+        FetchResponseData response = callSession(reader, SampleRequests.createFetch(COPY_PARTITION, position), 12);
+        return response.responses().get(0).partitions().get(0);
+    }
+
+    private static long readToEnd(ClientSession reader, long startPosition) throws Exception {
+        long position = startPosition;
+        for (RecordBatch batch : ((MemoryRecords) fetchRecords(reader, position).records()).batches()) {
+            position = batch.nextOffset();
+        }
+        return position == startPosition ? position : readToEnd(reader, position);
+    }
+
+    private static long listLatestOffset(ClientSession reader) throws Exception {
+        ListOffsetsRequestData request = SampleRequests.createListOffsets(COPY_PARTITION);
+        request.topics().get(0).partitions().get(0).setTimestamp(ListOffsetsRequest.LATEST_TIMESTAMP);
+        ListOffsetsResponseData response = callSession(reader, request, 7);
+        return response.topics().get(0).partitions().get(0).offset();
     }
 
     /** The origin has lost the offsets from 106 on, and has written them again. */

@@ -15,6 +15,7 @@ import io.sitemirror.gateway.numbering.VirtualNodes;
 import io.sitemirror.gateway.site.ClientPositions;
 import io.sitemirror.gateway.site.MemberRegistry;
 import io.sitemirror.gateway.site.PartitionDirectory;
+import io.sitemirror.gateway.site.PendingResets;
 import io.sitemirror.gateway.site.SiteContext;
 import io.sitemirror.gateway.site.Workers;
 import io.sitemirror.gateway.testing.SimulatedLog;
@@ -59,6 +60,8 @@ import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
@@ -107,6 +110,7 @@ final class SimulatedSite implements BrokerChannel, Workers, LogAccess {
     final List<ApiMessage> requests = new ArrayList<>();
     final List<ByteBuf> responseBuffers = new ArrayList<>();
     final MemberRegistry members = new MemberRegistry(() -> this.memberTimeNanos);
+    final PendingResets resets = new PendingResets();
     final ClientPositions clientPositions = new ClientPositions();
     final GroupStart.Builder group = GroupStart.newBuilder();
 
@@ -150,6 +154,7 @@ final class SimulatedSite implements BrokerChannel, Workers, LogAccess {
                 new SearchingLookup(this),
                 this,
                 members,
+                resets,
                 clientPositions,
                 System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(ageMs));
         AdvertisedNodes nodes = new AdvertisedNodes(new VirtualNodes(new HostPort("gateway", 9_000), 10));
@@ -166,6 +171,15 @@ final class SimulatedSite implements BrokerChannel, Workers, LogAccess {
 
     static ApiMessage callSession(ClientSession session, ByteBuffer frame)
             throws ExecutionException, InterruptedException, TimeoutException {
+        return startCall(session, frame).get(40, TimeUnit.SECONDS);
+    }
+
+    /** Returns when the sessions have done all that needs no timer. */
+    static void awaitIdleSessions() {
+        CompletableFuture.runAsync(() -> {}, EXECUTOR).join();
+    }
+
+    static CompletableFuture<ApiMessage> startCall(ClientSession session, ByteBuffer frame) {
         return CompletableFuture.supplyAsync(() -> session.handleRequest(Request.parse(frame)), EXECUTOR)
                 .thenCompose(reply -> reply)
                 .thenApply(reply -> {
@@ -175,8 +189,7 @@ final class SimulatedSite implements BrokerChannel, Workers, LogAccess {
                     return reply.body() == null
                             ? null
                             : copyMessage(reply.body(), reply.version(), ApiMessageType::newResponse);
-                })
-                .get(40, TimeUnit.SECONDS);
+                });
     }
 
     static ByteBuffer encodeRequest(ApiMessage request, int version) {
@@ -289,6 +302,12 @@ final class SimulatedSite implements BrokerChannel, Workers, LogAccess {
                                         .setSubscribedTopicNames(List.of("north.orders", "orders"))))));
             case INIT_PRODUCER_ID -> new InitProducerIdResponseData().setProducerId(9);
             case HEARTBEAT -> new HeartbeatResponseData().setErrorCode(memberError.code());
+            case JOIN_GROUP ->
+                ((JoinGroupRequestData) request).memberId().isEmpty()
+                        ? new JoinGroupResponseData()
+                                .setErrorCode(Errors.MEMBER_ID_REQUIRED.code())
+                                .setMemberId("successor")
+                        : new JoinGroupResponseData().setErrorCode(memberError.code());
             case API_VERSIONS -> listVersions();
             default -> ApiMessageType.fromApiKey(request.apiKey()).newResponse();
         };

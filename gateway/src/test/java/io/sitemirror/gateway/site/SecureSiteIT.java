@@ -328,6 +328,7 @@ class SecureSiteIT {
                 new SearchingLookup(brokers),
                 SecureSiteIT::answerQuery,
                 new MemberRegistry(System::nanoTime),
+                new PendingResets(),
                 new ClientPositions(),
                 System.nanoTime());
         consumerPort = FreePorts.findRange(2 * LISTENER_PORT_COUNT);

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.sitemirror.client.OriginHeader;
-import io.sitemirror.testbed.failover.JavaPrograms;
 import io.sitemirror.testbed.launcher.JvmProfile;
 import io.sitemirror.testbed.launcher.Testbed;
 import io.sitemirror.testbed.launcher.TestbedOptions;
@@ -20,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
@@ -59,6 +59,8 @@ class GatewayFaultsIT {
                 .workerCount(1)
                 .jvmProfile(JvmProfile.SMALL)
                 .budgetBitsPerSecond(4_000_000)
+                .workerYaml("routes: {elected-killed: %1$s, elected-silent: %1$s}"
+                        .formatted("{sites: [north, harbor], switch: automatic, producer-topics: []}"))
                 .brokerProperty("group.initial.rebalance.delay.ms", "3000")
                 .build());
     }
@@ -95,6 +97,60 @@ class GatewayFaultsIT {
             fixture.awaitDelivery();
             fixture.printResults("restart");
             assertFewRepeats(fixture);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void majorityMovesTheClientsOfAFailedSite(boolean silent) throws Exception {
+        try (GatewayFixture fixture = new GatewayFixture(testbed, silent ? "elected-silent" : "elected-killed")) {
+            fixture.startClients();
+            if (silent) {
+                testbed.cutSite(NORTH);
+                testbed.pauseBroker(NORTH, 0);
+            } else {
+                testbed.stopSite(NORTH);
+            }
+            try {
+                fixture.awaitRejoin(HARBOR);
+                fixture.awaitValues(fixture.writeDirectly(HARBOR, 10));
+                fixture.printResults("automatic");
+            } finally {
+                if (silent) {
+                    testbed.resumeBroker(NORTH, 0);
+                }
+            }
+            restoreNorth();
+            fixture.awaitDelivery();
+            assertFewRepeats(fixture);
+        }
+    }
+
+    @Test
+    void groupsThatRunOnBothSidesOfACutSkipNothing() throws Exception {
+        try (GatewayFixture fixture = new GatewayFixture(testbed, "split")) {
+            fixture.startClients();
+            testbed.cutSite(NORTH);
+            fixture.switchRoute(HARBOR);
+            String minority = fixture.startMinorityGateway(NORTH);
+            for (RunningGroup group : fixture.getGroups()) {
+                group.startMembers(minority);
+            }
+            fixture.awaitValues(fixture.writeDirectly(NORTH, 300));
+            fixture.awaitValues(fixture.writeDirectly(HARBOR, 300));
+
+            // Both sides commit while connected. The records after them reach only the majority's members.
+            testbed.healSite(NORTH);
+            fixture.awaitDelivery();
+            fixture.getGroups().parallelStream().forEach(RunningGroup::close);
+            fixture.writeDirectly(NORTH, 30);
+            for (RunningGroup group : fixture.getGroups()) {
+                group.restartMembers();
+            }
+            fixture.awaitDelivery();
+            fixture.switchRoute(NORTH, GatewayFixture.TIMEOUT);
+            fixture.awaitDelivery();
+            fixture.printResults("split");
         }
     }
 
@@ -148,10 +204,64 @@ class GatewayFaultsIT {
 
             // The groups have started at both sites.
             testbed.healSite(NORTH);
-            assertThatThrownBy(() -> fixture.switchRoute(NORTH, Duration.ofMinutes(5)))
-                    .hasMessageContaining("sitemirror failover");
-            JavaPrograms.runCommand(
-                    testbed, 1, "failover", "--to", HARBOR, "--group", "unmirrored-.*", "--topics", "unmirrored");
+            fixture.switchRoute(NORTH, GatewayFixture.TIMEOUT);
+            fixture.awaitDelivery();
+        }
+    }
+
+    @Test
+    void groupThatRestartsWithItsGatewayBeforeItsFirstCheckpointSkipsNothing() throws Exception {
+        try (GatewayFixture fixture = new GatewayFixture(testbed, "forgotten")) {
+            testbed.cutSite(NORTH);
+            fixture.startGroups(false);
+            fixture.getGroups().parallelStream().forEach(RunningGroup::close);
+            fixture.stopGateway(0);
+            fixture.writeDirectly(HARBOR, 10);
+            fixture.storeRoute(HARBOR, null);
+            fixture.startGateway(0);
+            for (RunningGroup group : fixture.getGroups()) {
+                group.restartMembers();
+            }
+            fixture.awaitDelivery();
+
+            testbed.healSite(NORTH);
+            fixture.switchRoute(NORTH, GatewayFixture.TIMEOUT);
+            fixture.writeDirectly(NORTH, 30);
+            fixture.awaitDelivery();
+        }
+    }
+
+    @Test
+    void groupsReceiveARestoredTopicThatWasRecreatedWhileTheirSiteWasCutOff(@TempDir Path backupDirectory)
+            throws Exception {
+        try (GatewayFixture fixture = new GatewayFixture(testbed, "replaced");
+                Admin admin = fixture.createAdmin(NORTH)) {
+            backUpNorth(fixture, backupDirectory);
+            writeTailAndKillNorth(fixture);
+            restoreBackup(backupDirectory);
+            testbed.startSite(NORTH);
+            fixture.writeDirectly(NORTH, 90);
+            fixture.awaitDelivery();
+
+            testbed.cutSite(HARBOR);
+            List<String> formerValues;
+            try {
+                formerValues = fixture.writeDirectly(NORTH, 16);
+                fixture.getAcknowledgedValues().removeAll(Set.copyOf(formerValues));
+                fixture.awaitCopy(Testbed.EAST, "north.replaced", formerValues);
+                admin.deleteTopics(List.of("replaced")).all().get();
+                fixture.createTopic(NORTH, 3);
+                fixture.switchRoute(NORTH);
+                fixture.awaitValues(fixture.writeDirectly(NORTH, 30));
+            } finally {
+                testbed.healSite(HARBOR);
+            }
+            fixture.awaitCopy(HARBOR, "north.replaced", formerValues);
+            fixture.switchRoute(HARBOR, GatewayFixture.TIMEOUT);
+            fixture.awaitValues(formerValues);
+            fixture.writeDirectly(NORTH, 30);
+            fixture.awaitDelivery();
+            fixture.printResults("replaced topic");
         }
     }
 
@@ -281,14 +391,7 @@ class GatewayFaultsIT {
             fixture.awaitRejoin(NORTH);
 
             fixture.switchRoute(HARBOR, GatewayFixture.TIMEOUT);
-            RunningGroup assigning = fixture.getGroup(RunningGroup.Kind.ASSIGN);
-            fixture.awaitValues(
-                    tail,
-                    fixture.getGroups().stream()
-                            .filter(group -> !group.equals(assigning))
-                            .toList());
-            // No answer can move a running assign() consumer back, so its commits are refused.
-            assigning.restartMembers();
+            fixture.awaitValues(tail);
             fixture.awaitDelivery();
             fixture.printResults("stranded tail");
         }

@@ -20,6 +20,7 @@ import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -71,6 +72,7 @@ final class GatewayFixture implements AutoCloseable {
     private final int gatewayCount;
     private final int port;
     private volatile boolean writing;
+    private Gateway minorityGateway;
     private KafkaProducer<String, String> producer;
 
     /** {@code name} is that of the route and the topic, and the prefix of the groups. */
@@ -189,11 +191,34 @@ final class GatewayFixture implements AutoCloseable {
 
     /** {@code readinessTimeout} is null for a forced switch. */
     void switchRoute(String site, Duration readinessTimeout) throws Exception {
-        Route route =
-                new RouteSwitch(deployment, readinessTimeout).switchRoute(name, site, SiteSlots.DEFAULT_SLOT_COUNT);
+        Route route = storeRoute(site, readinessTimeout);
         await().atMost(TIMEOUT)
                 .until(() -> gateways.stream().allMatch(gateway -> route.equals(gateway.getServedRoute())));
         awaitRejoin(site);
+    }
+
+    /** Like {@link #switchRoute}, without waiting for the gateways and the groups. */
+    Route storeRoute(String site, Duration readinessTimeout) throws Exception {
+        return new RouteSwitch(deployment, readinessTimeout).switchRoute(name, site, SiteSlots.DEFAULT_SLOT_COUNT);
+    }
+
+    /** Waits until a direct consumer of a local topic has read {@code values}. */
+    void awaitCopy(String site, String topic, Collection<String> values) {
+        Set<String> missingValues = new HashSet<>(values);
+        try (var consumer = new KafkaConsumer<>(
+                Map.of("bootstrap.servers", testbed.getBootstrapServers(site), "auto.offset.reset", "earliest"),
+                new StringDeserializer(),
+                new StringDeserializer())) {
+            consumer.assign(consumer.partitionsFor(topic).stream()
+                    .map(partition -> new TopicPartition(topic, partition.partition()))
+                    .toList());
+            await().atMost(TIMEOUT).pollInSameThread().untilAsserted(() -> {
+                consumer.poll(Duration.ofMillis(100)).forEach(record -> missingValues.remove(record.value()));
+                assertThat(missingValues)
+                        .as("the values that %s lacks at %s", topic, site)
+                        .isEmpty();
+            });
+        }
     }
 
     /** Waits until the subscribed groups have members at {@code site}. Until then they read on from their positions in memory. */
@@ -208,6 +233,15 @@ final class GatewayFixture implements AutoCloseable {
                             .allMatch(group -> group.groupState() == GroupState.STABLE
                                     && group.members().size() == memberCounts.get(group.groupId())));
         }
+    }
+
+    /** Starts a gateway that follows another route to {@code site}, as one does that has missed a switch, and returns its address. */
+    String startMinorityGateway(String site) throws Exception {
+        new RouteSwitch(deployment, null).switchRoute(name + "-minority", site, SiteSlots.DEFAULT_SLOT_COUNT);
+        HostPort address = getAddress(gatewayCount, port);
+        minorityGateway = new Gateway(
+                deployment, name + "-minority", List.of(createListener(ListenerRole.CONSUMERS, address)), 2);
+        return address.toString();
     }
 
     void stopGateway(int index) {
@@ -295,12 +329,9 @@ final class GatewayFixture implements AutoCloseable {
     }
 
     void awaitValues(Collection<String> values) {
-        awaitValues(values, groups);
-    }
 
-    void awaitValues(Collection<String> values, List<RunningGroup> receivers) {
         await().atMost(TIMEOUT)
-                .untilAsserted(() -> receivers.forEach(group -> assertThat(values.stream()
+                .untilAsserted(() -> groups.forEach(group -> assertThat(values.stream()
                                 .filter(value -> !group.getValues().contains(value))
                                 .sorted()
                                 .toList())
@@ -336,6 +367,9 @@ final class GatewayFixture implements AutoCloseable {
             producer.close(Duration.ZERO);
         }
         gateways.forEach(Gateway::close);
+        if (minorityGateway != null) {
+            minorityGateway.close();
+        }
     }
 
     private String listAddresses(int listenerPort) {

@@ -79,7 +79,7 @@ final class RunningGroup implements AutoCloseable {
         this.bootstrapServers = bootstrapServers;
         this.groupId = groupId;
         this.topic = topic;
-        startMembers();
+        startMembers(bootstrapServers);
     }
 
     Kind getKind() {
@@ -87,12 +87,8 @@ final class RunningGroup implements AutoCloseable {
     }
 
     void restartMembers() throws IOException {
-        if (kind == Kind.KCAT) {
-            // After SIGTERM, kcat commits the record of its last poll without printing it.
-            processes.forEach(process -> process.toHandle().destroyForcibly());
-        }
         close();
-        startMembers();
+        startMembers(bootstrapServers);
     }
 
     /** Throws if the consumer has failed. */
@@ -137,6 +133,10 @@ final class RunningGroup implements AutoCloseable {
     @Override
     public void close() {
         closed = true;
+        if (kind == Kind.KCAT) {
+            // After SIGTERM, kcat commits the record of its last poll without printing it.
+            processes.forEach(process -> process.toHandle().destroyForcibly());
+        }
         processes.forEach(process -> process.toHandle().destroy());
         for (Process process : processes) {
             process.onExit()
@@ -151,11 +151,12 @@ final class RunningGroup implements AutoCloseable {
         terminations.clear();
     }
 
-    private void startMembers() throws IOException {
+    /** Adds members that use the gateways at {@code servers}. */
+    void startMembers(String servers) throws IOException {
         closed = false;
-        List<String> command = createCommand();
+        List<String> command = createCommand(servers);
         for (int index = 0; index < kind.memberCount; index++) {
-            Runnable member = this::runConsumer;
+            Runnable member = () -> runConsumer(servers);
             if (!command.isEmpty()) {
                 Process process = new ProcessBuilder(command)
                         .redirectError(ProcessBuilder.Redirect.appendTo(new File("target", "gateway-" + kind + ".log")))
@@ -169,34 +170,34 @@ final class RunningGroup implements AutoCloseable {
     }
 
     /** Returns no command for a consumer in this process. */
-    private List<String> createCommand() {
+    private List<String> createCommand(String servers) {
         String interval = Integer.toString(COMMIT_INTERVAL_MS);
         return switch (kind) {
             case KCAT ->
                 List.of(
                         "kcat -u -E -q -X auto.offset.reset=latest -X check.crcs=true -X auto.commit.interval.ms=%s -b %s -G %s %s"
-                                .formatted(interval, bootstrapServers, groupId, topic)
+                                .formatted(interval, servers, groupId, topic)
                                 .split(" "));
             case LIBRDKAFKA, LIBRDKAFKA_KIP_848 ->
                 List.of(
                         CLIENT_DIRECTORY + "/python/bin/python",
                         CLIENT_DIRECTORY + "/librdkafka_consumer.py",
-                        bootstrapServers,
+                        servers,
                         groupId,
                         topic,
                         interval,
                         kind == Kind.LIBRDKAFKA ? "classic" : "consumer");
             case KAFKAJS ->
-                List.of("node", CLIENT_DIRECTORY + "/kafkajs-consumer.js", bootstrapServers, groupId, topic, interval);
-            case SARAMA -> List.of(CLIENT_DIRECTORY + "/sarama_consumer", bootstrapServers, groupId, topic, interval);
+                List.of("node", CLIENT_DIRECTORY + "/kafkajs-consumer.js", servers, groupId, topic, interval);
+            case SARAMA -> List.of(CLIENT_DIRECTORY + "/sarama_consumer", servers, groupId, topic, interval);
             default -> List.of();
         };
     }
 
-    private void runConsumer() {
+    private void runConsumer(String servers) {
         Map<String, Object> properties = new HashMap<>(Map.of(
                 "bootstrap.servers",
-                bootstrapServers,
+                servers,
                 "group.id",
                 groupId,
                 "group.protocol",

@@ -109,6 +109,42 @@ class GatewayStartTest extends PositionScenario {
     }
 
     @Test
+    void groupThatMayHaveStartedAtALostSiteIsSeededAndCausesNoConflict() {
+        switchDuringCut();
+        harbor.joinGroup("shipping", List.of(ORIGIN));
+        mesh.advanceSeconds(1);
+        assertThat(fetchStart().getPendingCause()).isNotEmpty();
+
+        mesh.advanceSeconds(1);
+        assertThat(fetchStart().getPendingCause()).isEmpty();
+        assertThat(harbor.fetchPosition("shipping", ORIGIN)).isZero();
+
+        harbor.commitPosition("shipping", ORIGIN, 700);
+        mesh.network.healAll();
+        mesh.advanceSeconds(15);
+        assertThat(mesh.sites).allMatch(site -> site.fetchPosition("shipping", ORIGIN) == 700);
+    }
+
+    @Test
+    void declaredLatestGroupKeepsItsResetPolicyUnlessTheGatewayHasSeenIt() {
+        configureGroups("latest: [shipping]");
+        switchDuringCut();
+        assertResetPolicyApplies();
+
+        query.setRanElsewhere(true);
+        assertThat(fetchStart().getPendingCause()).isNotEmpty();
+    }
+
+    @Test
+    void newGroupKeepsItsResetPolicyIfTheCutBeganAfterTheSwitch() {
+
+        switchDuringCut();
+        query.setSwitchAgeMs(15_000);
+
+        assertResetPolicyApplies();
+    }
+
+    @Test
     void otherWorkerNamesTheOwners() {
         assertThat(listAnswers(harbor))
                 .filteredOn(answer -> !answer.hasGroup())
@@ -119,6 +155,21 @@ class GatewayStartTest extends PositionScenario {
     @Test
     void refusesTheCertificateOfAnotherSite() {
         assertThatThrownBy(() -> listAnswers(east)).hasCauseInstanceOf(IOException.class);
+    }
+
+    /** The group {@code shipping} starts at North during the cut. */
+    private void switchDuringCut() {
+        mesh.cutLink(north, harbor);
+        mesh.cutLink(north, east);
+        north.commitPosition("shipping", ORIGIN, 500);
+        mesh.advanceSeconds(10);
+        query.setGroup("shipping").setSwitchAgeMs(2_000);
+    }
+
+    private void assertResetPolicyApplies() {
+        assertThat(listAnswers(harbor)).noneMatch(answer -> answer.getGroup().getRanElsewhere());
+        mesh.advanceSeconds(2);
+        assertThat(fetchStart().getCommittedOffset()).isEqualTo(-1);
     }
 
     private PartitionStart fetchStart() {

@@ -1,6 +1,7 @@
 package io.sitemirror.worker.position.shell;
 
 import io.sitemirror.worker.position.core.GroupEvent;
+import io.sitemirror.worker.position.core.Position;
 import io.sitemirror.worker.position.core.Seed;
 import io.sitemirror.worker.proto.GroupCommand;
 import java.util.ArrayList;
@@ -9,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /** Turns the commands of operators into events for the groups of one shard. */
 final class CommandRunner {
@@ -153,10 +155,33 @@ final class CommandRunner {
 
     private void seedTopics(String name, List<String> topics) {
         TrackedGroup group = topics.isEmpty() ? null : table.findOrCreateGroup(name);
-        if (group == null) {
-            return;
+        if (group != null) {
+            addSeeds(group, listPartitionsWithoutOffset(group, topics));
         }
-        List<Seed> seeds = listPartitionsWithoutOffset(group, topics).stream()
+    }
+
+    /** Seeds those of {@code partitions} in which the group has neither an offset nor a seed. */
+    void seedPartitions(String name, List<TopicPartition> partitions) {
+        TrackedGroup group = partitions.isEmpty() ? null : table.findOrCreateGroup(name);
+        if (group != null) {
+            addSeeds(
+                    group,
+                    partitions.stream()
+                            .filter(partition -> lacksStart(group.findTracked(partition)))
+                            .toList());
+        }
+    }
+
+    private static boolean lacksStart(@Nullable TrackedPosition tracked) {
+        if (tracked == null || tracked.getCommittedOffset() >= 0) {
+            return tracked == null;
+        }
+        Position position = tracked.readPosition();
+        return !position.hasFlag(Position.Flag.SEEDED) && position.checkpoints.isEmpty();
+    }
+
+    private void addSeeds(TrackedGroup group, List<TopicPartition> partitions) {
+        List<Seed> seeds = partitions.stream()
                 .map(partition -> new Seed(partition, Seed.Reason.SUBSCRIBED, false))
                 .toList();
         if (!seeds.isEmpty() && table.admitsPosition(group, seeds.size() - 1)) {

@@ -458,7 +458,7 @@ public final class ShardEngine implements ShardReader.Target, StoredState, Excha
 
     /** Returns where the consumers of a group of this shard must start, or why that is not known yet. */
     public GatewayAnswer.Builder describeStart(GroupStartQuery query) {
-        return new StartDescriber(table, view, reachability, context).describeStart(query);
+        return new StartDescriber(table, view, reachability, commands, context).describeStart(query);
     }
 
     public void close() {

@@ -10,15 +10,20 @@ import io.sitemirror.worker.proto.GatewayAnswer;
 import io.sitemirror.worker.proto.GroupStart;
 import io.sitemirror.worker.proto.GroupStartQuery;
 import io.sitemirror.worker.proto.PartitionStart;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
-/** Tells a gateway where the consumers of a group must start. It changes nothing. */
+/** Tells a gateway where the consumers of a group must start. It seeds the partitions that the group may have begun elsewhere. */
 record StartDescriber(
-        GroupTable table, PartitionView view, SiteReachability reachability, ShardEngine.Context context) {
+        GroupTable table,
+        PartitionView view,
+        SiteReachability reachability,
+        CommandRunner commands,
+        ShardEngine.Context context) {
     GatewayAnswer.Builder describeStart(GroupStartQuery query) {
         boolean mirrored = table.getScope().includesGroup(query.getGroup());
         String awaitedSite = mirrored ? findAwaitedSite(query.getMaxAgeMs()) : null;
@@ -26,8 +31,12 @@ record StartDescriber(
             return GatewayAnswer.newBuilder()
                     .setFailure("The latest checkpoints of site " + awaitedSite + " have not arrived yet");
         }
+        boolean ranElsewhere = mirrored && mayHaveRunElsewhere(query);
+        if (ranElsewhere) {
+            commands.seedPartitions(query.getGroup(), listMirroredPartitions(query));
+        }
         TrackedGroup group = mirrored ? table.groups.get(query.getGroup()) : null;
-        GroupStart.Builder result = GroupStart.newBuilder();
+        GroupStart.Builder result = GroupStart.newBuilder().setRanElsewhere(ranElsewhere);
         for (GroupStartQuery.Topic topic : query.getTopicsList()) {
             for (int index : topic.getPartitionsList()) {
                 result.addPartitions(
@@ -45,16 +54,39 @@ record StartDescriber(
         return GatewayAnswer.newBuilder().setGroup(result);
     }
 
+    /**
+     * Returns whether the group can have commits at another site that have not arrived. Its reset policy could then pass
+     * records, and its first commit here would conflict with those.
+     */
+    private boolean mayHaveRunElsewhere(GroupStartQuery query) {
+        MirrorScope scope = table.getScope();
+
+        return query.getRanElsewhere()
+                || (query.hasSwitchAgeMs()
+                        && !scope.startsAtLatest(query.getGroup())
+                        && scope.configuredSites().stream().anyMatch(site -> !isCurrent(site, query.getSwitchAgeMs())));
+    }
+
+    private List<TopicPartition> listMirroredPartitions(GroupStartQuery query) {
+        return query.getTopicsList().stream()
+                .flatMap(topic ->
+                        topic.getPartitionsList().stream().map(index -> new TopicPartition(topic.getName(), index)))
+                .filter(table.getScope()::includesPartition)
+                .toList();
+    }
+
+    /** Returns whether this shard has all commits of {@code site} that are older than {@code maxAgeMs}. */
+    private boolean isCurrent(String site, long maxAgeMs) {
+        Long receivedNanos = context.importProgress().getReceivedNanos(site);
+        return site.equals(table.getScope().site())
+                || (receivedNanos != null
+                        && TimeUnit.NANOSECONDS.toMillis(table.clock.getNanoTime() - receivedNanos) <= maxAgeMs);
+    }
+
     /** Returns a reachable site whose last complete import is older than {@code maxAgeMs}, or null. */
     private @Nullable String findAwaitedSite(long maxAgeMs) {
-        MirrorScope scope = table.getScope();
-        for (String site : scope.configuredSites()) {
-            Long receivedNanos = context.importProgress().getReceivedNanos(site);
-            boolean current = receivedNanos != null
-                    && TimeUnit.NANOSECONDS.toMillis(table.clock.getNanoTime() - receivedNanos) <= maxAgeMs;
-            if (!current
-                    && !site.equals(scope.site())
-                    && !reachability.getOutageStartsMs().containsKey(site)) {
+        for (String site : table.getScope().configuredSites()) {
+            if (!isCurrent(site, maxAgeMs) && !reachability.getOutageStartsMs().containsKey(site)) {
                 return site;
             }
         }

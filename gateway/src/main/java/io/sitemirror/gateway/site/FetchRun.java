@@ -1,0 +1,43 @@
+package io.sitemirror.gateway.site;
+
+/** The positions that one connection has fetched in one partition. Only that connection's thread advances it. */
+public final class FetchRun {
+    public static final long NO_REWIND = -1;
+
+    private volatile long startPosition;
+    private volatile long endPosition;
+    private volatile long rewindPosition = NO_REWIND;
+
+    FetchRun(long position) {
+        startPosition = position;
+        endPosition = position;
+    }
+
+    /** Records a fetch at {@code position}, and returns the position to which the consumer must first return, if any. */
+    public long recordFetch(long position) {
+        if (position < startPosition) {
+            startPosition = position;
+        }
+        advanceTo(position);
+        long rewind = rewindPosition;
+        return rewind < startPosition ? rewind : NO_REWIND;
+    }
+
+    public void advanceTo(long position) {
+        if (position > endPosition) {
+            endPosition = position;
+        }
+    }
+
+    long getStartPosition() {
+        return startPosition;
+    }
+
+    boolean includes(long position) {
+        return startPosition <= position && position <= endPosition;
+    }
+
+    void requestRewind(long position) {
+        rewindPosition = position;
+    }
+}
