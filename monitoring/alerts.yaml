@@ -63,7 +63,7 @@ groups:
       - alert: SiteMirrorRecordsLost
         expr: |
           max by (site, kind) (
-            sitemirror_unacknowledged_incidents{kind!~"origin_recreated|copy_truncated|.*duplicate.*"}
+            sitemirror_unacknowledged_incidents{kind!~"origin_recreated|copy_truncated|peer_unanswered|.*duplicate.*"}
           ) > 0
         labels: {severity: critical}
         annotations:

@@ -36,7 +36,8 @@ public final class CopyCodec {
                 options.getFollow(),
                 options.getInquiredSite().isEmpty()
                         ? null
-                        : new CopyRequest.Inquiry(options.getInquiringSite(), options.getInquiredSite()));
+                        : new CopyRequest.Inquiry(options.getInquiringSite(), options.getInquiredSite()),
+                options.hasAuditedOffset() ? options.getAuditedOffset() : -1);
     }
 
     static CopyOptions encodeOptions(CopyRequest request) {
@@ -47,6 +48,9 @@ public final class CopyCodec {
         if (request.inquiry() != null) {
             options.setInquiringSite(request.inquiry().target())
                     .setInquiredSite(request.inquiry().peer());
+        }
+        if (request.auditedOffset() >= 0) {
+            options.setAuditedOffset(request.auditedOffset());
         }
         encodeTarget(request.target(), options);
         encodeOrigin(request.origin(), options);

@@ -10,7 +10,7 @@ public interface CopyListener {
         COMPLETE,
         /** The peer holds further records, but cannot prove that they are the next ones. */
         UNSERVED_RECORDS,
-        /** The answer to an inquiry: the peer holds the next records, which the origin lacks. */
+        /** The peer holds records that the origin lacks. It was not asked to send them, or cannot read them now. */
         NEXT_RECORDS,
         /** The peer is disconnected, or has been unable to read its copy. */
         UNREACHABLE,

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  *     precedes those.
  * @param follow whether the stream continues when the peer's copy grows
  * @param inquiry if present, the answer says only whether the peer has such records that the origin lacks
+ * @param auditedOffset unless it is -1, the answer says only whether the peer has a lost tail beyond this origin offset
+ *     that the target has passed
  */
 public record CopyRequest(
         OriginPosition position,
@@ -21,20 +23,29 @@ public record CopyRequest(
         boolean acceptsCompaction,
         boolean acceptsGap,
         boolean follow,
-        @Nullable Inquiry inquiry) {
+        @Nullable Inquiry inquiry,
+        long auditedOffset) {
     /** The origin forwards the request of {@code target} to {@code peer}, because those two are not connected. */
     public record Inquiry(String target, String peer) {}
 
+    public CopyRequest(OriginPosition position, TargetCopy target, OriginState origin, boolean acceptsCompaction) {
+        this(position, target, origin, acceptsCompaction, true, false, null, -1);
+    }
+
+    public CopyRequest asAudit(long originOffset) {
+        return new CopyRequest(position, target, origin, acceptsCompaction, acceptsGap, false, null, originOffset);
+    }
+
     public CopyRequest asInquiry(String targetSite, String peer) {
         return new CopyRequest(
-                position, target, origin, acceptsCompaction, acceptsGap, false, new Inquiry(targetSite, peer));
+                position, target, origin, acceptsCompaction, acceptsGap, false, new Inquiry(targetSite, peer), -1);
     }
 
     public CopyRequest withoutGap() {
-        return new CopyRequest(position, target, origin, acceptsCompaction, false, follow, inquiry);
+        return new CopyRequest(position, target, origin, acceptsCompaction, false, follow, inquiry, -1);
     }
 
     public CopyRequest withFollow() {
-        return new CopyRequest(position, target, origin, acceptsCompaction, acceptsGap, true, inquiry);
+        return new CopyRequest(position, target, origin, acceptsCompaction, acceptsGap, true, inquiry, -1);
     }
 }

@@ -144,7 +144,7 @@ final class AccessCheck {
     }
 
     private Stream<String> listCopyPrefixes() {
-        return topics.config().getOtherSites(topics.site()).stream()
+        return topics.config().getOrigins(topics.site()).stream()
                 .map(site -> OriginPartition.getRemoteTopicName(site, ""));
     }
 }

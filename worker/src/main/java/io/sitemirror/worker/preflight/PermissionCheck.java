@@ -49,11 +49,13 @@ final class PermissionCheck {
 
         requireOperations(findTopics(OFFSETS_TOPIC), AclOperation.READ);
         requireOwnership(TopicNames.INTERNAL_PREFIX);
-        for (String origin : topics.config().getOtherSites(topics.site())) {
+        for (String origin : topics.config().getOrigins(topics.site())) {
             String prefix = OriginPartition.getRemoteTopicName(origin, "");
             requireOwnership(prefix);
             requireOperations(findTopics(prefix), AclOperation.DELETE);
-            if (topics.config().migration().adoptTopics() && !findTopics(prefix).isEmpty()) {
+            if (topics.config().migration().adoptTopics()
+                    && !topics.config().lostSites().contains(origin)
+                    && !findTopics(prefix).isEmpty()) {
                 requireMirrorMakerProgress(origin);
             }
         }

@@ -136,6 +136,11 @@ public final class IncidentLog implements LogListener, AppendListener {
         if (incidents.isEmpty()) {
             progressNanos = nowNanos;
             problems.clear(PROBLEM_KIND, IncidentRecords.PARTITION.topic());
+            List<Incident> withdrawn = ledger.listWithdrawn(MAX_BATCH_COUNT);
+            if (appender != null && !appendPending && !withdrawn.isEmpty()) {
+                appendPending = true;
+                appender.append(IncidentRecords.encodeAcknowledgements(withdrawn), this);
+            }
             return;
         }
         if (nowNanos - progressNanos > REPORT_DELAY.toNanos()) {

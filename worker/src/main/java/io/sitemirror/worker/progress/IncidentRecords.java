@@ -29,8 +29,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The format of the incident topic. Only workers write incidents and only the command writes acknowledgements, under
- * separate keys, so neither can overwrite what the other has not seen.
+ * The format of the incident topic. Incidents and acknowledgements have separate keys, so neither can overwrite what
+ * the other's writer has not seen.
  */
 public final class IncidentRecords {
     public static final TopicPartition PARTITION = new TopicPartition(TopicNames.INTERNAL_PREFIX + "incidents", 0);
@@ -75,6 +75,16 @@ public final class IncidentRecords {
                 incident.timeMs(),
                 UTF_8.encode(INCIDENT_PREFIX + incident.toKey()),
                 ByteBuffer.wrap(Json.encode(incident)),
+                new Header[0]));
+        return batch.build();
+    }
+
+    static ProduceBatch encodeAcknowledgements(List<Incident> incidents) {
+        ProduceBatch.Builder batch = new ProduceBatch.Builder(ProducerIdentity.NONE, -1, "none", 0);
+        incidents.forEach(incident -> batch.addRecord(
+                incident.timeMs(),
+                UTF_8.encode(ACKNOWLEDGEMENT_PREFIX + incident.toKey()),
+                UTF_8.encode(incident.id()),
                 new Header[0]));
         return batch.build();
     }

@@ -24,13 +24,13 @@ final class LongerCopyReporter {
         this.problems = problems;
     }
 
-    void updateProblems(Collection<ShardWriter> shards) {
+    void updateProblems(Collection<ShardWriter> shards, Collection<String> lostSites) {
         Map<Source, OriginPartition> examples = new HashMap<>();
         for (ShardWriter shard : shards) {
             for (PartitionWriter writer : shard.getPartitions()) {
-                String peer = writer.getLongerCopySite();
+                OriginPartition partition = writer.getQueue().getOrigin();
+                String peer = writer.getLongerCopySite(lostSites.contains(partition.site()));
                 if (peer != null) {
-                    OriginPartition partition = writer.getQueue().getOrigin();
                     examples.putIfAbsent(new Source(partition.site(), peer), partition);
                 }
             }
@@ -48,7 +48,7 @@ final class LongerCopyReporter {
                                 OriginPartition.getRemoteTopicName(example.site(), example.topic()),
                                 example.partition(),
                                 source.origin()),
-                "Wait until the records are copied from there, which needs a connection to site %s. If site %s will never return, move it to lost-sites. To continue without the records, remove the flow from %s to %s."
+                "Wait until the records are copied from there, which needs the workers and brokers of site %s. If site %s will never return, move it to lost-sites. To continue without the records, remove the flow from %s to %s."
                         .formatted(source.peer(), source.origin(), source.origin(), source.peer())));
     }
 }

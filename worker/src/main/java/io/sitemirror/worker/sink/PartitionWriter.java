@@ -186,10 +186,11 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
                 && queue.isSubscribedTo(settings.topic().origin().topicId());
     }
 
-    /** See {@link UpstreamSelector#getLongerCopySite}. */
+    /** See {@link UpstreamSelector#getLongerCopySite}. A new copy of a lost origin is shorter until a peer denies that. */
     @Nullable
-    String getLongerCopySite() {
-        return upstreams.getLongerCopySite();
+    String getLongerCopySite(boolean originLost) {
+        String peer = upstreams.getLongerCopySite();
+        return peer == null && originLost && queue.getCopiedOffset() <= 0 ? upstreams.findAwaitedPeer() : peer;
     }
 
     boolean isBlocked() {
@@ -209,12 +210,15 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
             state = State.IDLE;
         }
         Uuid previousOriginId = settings.topic().origin().topicId();
+        boolean exportEnded =
+                settings.topic().exported() && !newSettings.topic().exported();
         settings = newSettings;
         UnstoredRecordProbe probe = recordProbe;
         if (probe != null && !canCountRecordsOf(previousOriginId)) {
             boundary.runTask(() -> probe.finishProbe(null));
         }
         if (!settings.isEnabledForPeers()
+                || exportEnded
                 || !previousOriginId.equals(settings.topic().origin().topicId())) {
             upstreams.reset();
         }
@@ -253,7 +257,7 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
         takeover = null;
         operation.cancel();
         tombstones.cancelRepair();
-        upstreams.reset();
+        upstreams.close();
         if (openCopy != null) {
             context.copies().removeWriter(partition);
             openCopy.log().close();
@@ -304,7 +308,7 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
         if (takeover != null && takeover.isObsolete()) {
             attachTo(requireNonNull(session));
         } else if (openCopy != null) {
-            upstreams.returnToConnectedOrigin();
+            upstreams.runMaintenance(nowNanos);
             context.copies().publishState(partition);
             openCopy.log().runMaintenance(nowNanos);
             if (backoffMs > 0 && state == State.IDLE && queue.getCaughtUpNanos() > failureNanos) {

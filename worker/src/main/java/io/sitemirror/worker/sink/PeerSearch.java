@@ -28,8 +28,8 @@ final class PeerSearch {
 
         void onNoRecords(Query query, CopyListener.End end);
 
-        /** The search is over. {@code peer} has records, but only the origin reaches it. */
-        void onDisconnectedHolder(String peer);
+        /** The search is over. {@code peer} has records, and has sent none. */
+        void onHolder(String peer);
 
         /** No peer has records. */
         void onFinished();
@@ -152,7 +152,7 @@ final class PeerSearch {
                 }
                 PeerSearch.this.cancel();
                 if (end == End.NEXT_RECORDS) {
-                    listener.onDisconnectedHolder(query.peer());
+                    listener.onHolder(query.peer());
                     return;
                 }
                 listener.onNoRecords(query, end);

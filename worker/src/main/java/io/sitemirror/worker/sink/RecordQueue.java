@@ -129,7 +129,8 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
     public @Nullable RecordFingerprint getLastRecord() {
         RecordFingerprint record = findLastRecord();
         OriginPosition end = getPosition();
-        return record != null && record.isInferred() && end != null
+        // A position that only markers have reached needs a validation too.
+        return end != null && (record == null ? end.leaderEpoch() != OriginPosition.UNKNOWN_EPOCH : record.isInferred())
                 ? RecordFingerprint.createUnknownBefore(end)
                 : record;
     }

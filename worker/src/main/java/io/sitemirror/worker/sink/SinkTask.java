@@ -114,7 +114,7 @@ final class SinkTask {
     void close() {
         subscriptions.forEach(Cancellable::cancel);
         shards.values().forEach(ShardWriter::close);
-        longerCopies.updateProblems(List.of());
+        longerCopies.updateProblems(List.of(), List.of());
     }
 
     private void reconcileShards() {
@@ -230,7 +230,7 @@ final class SinkTask {
             }
         }
         logCompletedTakeover(nowNanos);
-        longerCopies.updateProblems(shards.values());
+        longerCopies.updateProblems(shards.values(), config.get().lostSites());
         publishStatus(nowNanos);
     }
 

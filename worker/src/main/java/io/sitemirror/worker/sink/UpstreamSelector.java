@@ -58,6 +58,7 @@ final class UpstreamSelector implements PeerSearch.Listener {
     private final Supplier<PartitionRecorder> recorder;
     private final Consumer<Runnable> guard;
     private final Runnable onChange;
+    private final PassedGapAudit audit;
     private @Nullable PeerSearch search;
 
     /** The gap that waits for {@link #search}, or null if that is not the reason for the search. */
@@ -65,8 +66,10 @@ final class UpstreamSelector implements PeerSearch.Listener {
 
     private @Nullable Gap passedGap;
 
-    /** The peer for whose connection {@link #heldGap} waits without a search. */
-    private @Nullable String disconnectedHolder;
+    /** The peer for whose connection or brokers {@link #heldGap} waits without a search. */
+    private @Nullable String awaitedHolder;
+
+    private boolean holderWasConnected;
 
     /** Where the copy ended when the search started. */
     private @Nullable OriginPosition searchPosition;
@@ -84,12 +87,16 @@ final class UpstreamSelector implements PeerSearch.Listener {
     private @Nullable CopySubscription stream;
     private long nextRelayNanos;
     private boolean hasSeveralPeers;
+    private boolean answered;
 
     /** The copy has lagged, and no peer has been asked since then whether it got further than the origin's log now ends. */
     private boolean tailUnchecked = true;
 
     /** Whether the search is that check. The peer's lost tails of earlier times also extend beyond the copy's end. */
     private boolean checksTail;
+
+    /** Whether the search began because a connected origin was slow. That may have ended long before the peer's stream. */
+    private boolean searchesInStall;
 
     private long idleOffset = -1;
     private long idleSinceNanos;
@@ -113,6 +120,7 @@ final class UpstreamSelector implements PeerSearch.Listener {
         this.recorder = recorder;
         this.guard = guard;
         this.onChange = onChange;
+        audit = new PassedGapAudit(context, queue, problems, () -> createRequest(Verdict.NONE, null, null), guard);
         nextRelayNanos = context.scheduler().getNanoTime();
         nextSearchNanos = context.scheduler().getNanoTime();
     }
@@ -120,7 +128,13 @@ final class UpstreamSelector implements PeerSearch.Listener {
     /** Returns the peer that is known to hold records which this copy lacks and the origin does not serve, or null. */
     @Nullable
     String getLongerCopySite() {
-        return longerCopySite;
+        return searchesInStall && queue.isSubscribedToPeer() ? null : longerCopySite;
+    }
+
+    /** Returns a connected peer while none has answered since the takeover, and null otherwise. */
+    @Nullable
+    String findAwaitedPeer() {
+        return answered || !settings.get().isEnabledForPeers() ? null : findLastConnectedPeer();
     }
 
     /** Ends the search. A stream that it has found belongs to the queue. */
@@ -129,13 +143,23 @@ final class UpstreamSelector implements PeerSearch.Listener {
         endSearch();
     }
 
+    void close() {
+        reset();
+        audit.cancel();
+    }
+
+    void runMaintenance(long nowNanos) {
+        returnToConnectedOrigin();
+        audit.runMaintenance(nowNanos);
+    }
+
     private void endSearch() {
         if (search != null) {
             search.cancel();
             search = null;
         }
         heldGap = null;
-        disconnectedHolder = null;
+        awaitedHolder = null;
     }
 
     /** Returns whether the peers have been asked at {@code gap}, and starts to ask them otherwise. */
@@ -174,8 +198,8 @@ final class UpstreamSelector implements PeerSearch.Listener {
     }
 
     private boolean isInquiryDue() {
-        return disconnectedHolder != null
-                && (context.peers().isConnected(disconnectedHolder)
+        return awaitedHolder != null
+                && ((!holderWasConnected && context.peers().isConnected(awaitedHolder))
                         || context.scheduler().getNanoTime() - searchNanos >= INQUIRY_INTERVAL_NANOS);
     }
 
@@ -266,6 +290,7 @@ final class UpstreamSelector implements PeerSearch.Listener {
             if (stalled || isTailCheckDue()) {
                 startSearch(createRequest(stalled ? Verdict.NONE : Verdict.ACCEPTED, null, null), null, false);
                 checksTail = !stalled;
+                searchesInStall = stalled;
             }
         } else if (context.scheduler().getNanoTime() - nextSearchNanos >= 0
                 && context.peers().getPeers(origin).stream()
@@ -300,6 +325,7 @@ final class UpstreamSelector implements PeerSearch.Listener {
     public void onNoRecords(PeerSearch.Query query, CopyListener.End end) {
         boolean unreachable = end == CopyListener.End.UNREACHABLE;
         tailUnchecked |= unreachable;
+        answered |= !unreachable;
         if (!query.request().acceptsGap()) {
             return;
         }
@@ -308,15 +334,32 @@ final class UpstreamSelector implements PeerSearch.Listener {
                 !position.topicId().equals(settings.get().topic().origin().topicId());
         if (formerTopic && heldGap != null && (unreachable || end == CopyListener.End.UNSERVED_RECORDS)) {
             problems.reportUnfinishedTopic(position, query.peer(), !unreachable);
-        } else if (heldGap == null && end == CopyListener.End.UNSERVED_RECORDS && !checksTail) {
+        } else if (heldGap != null && unreachable) {
+            reportUnansweredGap(heldGap, query.peer());
+        } else if (heldGap == null
+                && end == CopyListener.End.UNSERVED_RECORDS
+                && !checksTail
+                && !(searchesInStall && query.request().target().lastRecord() == null)) {
             longerCopySite = query.peer();
         }
     }
 
+    /** Deleted offsets have an incident of their own, and nothing precedes a log's first leader epoch. */
+    private void reportUnansweredGap(Gap gap, String peer) {
+        OriginPosition position = gap.position();
+        OriginState.Successor successor = gap.successor();
+        if (position != null && (gap.divergence() != null || (successor != null && successor.leaderEpoch() > 0))) {
+            problems.reportUnansweredGap(position.offset(), peer);
+        } else if (position == null && !queue.getKnownHistory().lostEntries().isEmpty()) {
+            problems.reportUnansweredGap(0, peer);
+        }
+    }
+
     @Override
-    public void onDisconnectedHolder(String peer) {
+    public void onHolder(String peer) {
         search = null;
-        disconnectedHolder = peer;
+        awaitedHolder = peer;
+        holderWasConnected = context.peers().isConnected(peer);
         longerCopySite = peer;
     }
 
@@ -392,8 +435,7 @@ final class UpstreamSelector implements PeerSearch.Listener {
             return null;
         }
         OriginState origin = new OriginState(verdict, start, successor, target.hasTopic(topicId) ? null : topicId);
-        return new CopyRequest(
-                position, target, origin, target.lastRecord() == null || !queue.mayMissTombstones(), true, false, null);
+        return new CopyRequest(position, target, origin, target.lastRecord() == null || !queue.mayMissTombstones());
     }
 
     private @Nullable String findLastConnectedPeer() {
@@ -424,6 +466,7 @@ final class UpstreamSelector implements PeerSearch.Listener {
         following = followedPeer != null;
         relayed = false;
         checksTail = false;
+        searchesInStall = false;
         hasSeveralPeers = peers.size() > 1;
         searchPosition = queue.getCopiedPosition();
         searchNanos = context.scheduler().getNanoTime();
@@ -485,6 +528,7 @@ final class UpstreamSelector implements PeerSearch.Listener {
         @Override
         public void onBlock(RecordBlock block) {
             hasBlocks = true;
+            answered = true;
             longerCopySite =
                     !relayed && block.endOffset() > block.nextPosition().offset() ? peer : null;
             queue.onBlock(block);
@@ -493,6 +537,7 @@ final class UpstreamSelector implements PeerSearch.Listener {
         @Override
         public void onEnd(End end) {
             tailUnchecked |= end == End.INTERRUPTED;
+            answered |= end != End.INTERRUPTED;
             if (end != End.INTERRUPTED) {
                 longerCopySite = end == End.UNSERVED_RECORDS ? peer : null;
             }

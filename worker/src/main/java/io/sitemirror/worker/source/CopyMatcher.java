@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.feed.CopyListener.End;
 import io.sitemirror.worker.feed.CopyRequest;
 import io.sitemirror.worker.feed.CopyStart;
 import io.sitemirror.worker.feed.OriginState;
@@ -26,10 +27,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides where a local copy continues a target's. It finds the <em>anchor</em>, the segment that has the target's last
- * record, and offers the rest of that segment and then the later ones. docs/peer-copies.md lists the rules. It has no
- * I/O: the caller scans for each {@link Probe}.
+ * record, and offers the rest of that segment and then the later ones. docs/peer-copies.md lists the rules.
  */
-final class CopyMatcher {
+final class CopyMatcher implements CopySearch {
     enum Purpose {
         /** Is the segment the anchor? */
         ANCHOR,
@@ -98,9 +98,8 @@ final class CopyMatcher {
         }
     }
 
-    /** Returns null if the copy has nothing more to offer. */
-    @Nullable
-    Probe takeProbe() {
+    @Override
+    public @Nullable Probe takeProbe() {
         if (probes.isEmpty() && unanchored) {
             unanchored = false;
             addUnanchoredProbes();
@@ -108,20 +107,19 @@ final class CopyMatcher {
         return probes.poll();
     }
 
-    /** Returns whether the copy holds records that the target may lack, after {@link #takeProbe} has returned null. */
-    boolean hasUnservedRecords() {
-        return hasUnservedRecords;
+    @Override
+    public End getEnd() {
+        return hasUnservedRecords ? End.UNSERVED_RECORDS : End.COMPLETE;
     }
 
-    /** Ends the search at records whose order cannot be proved. */
-    void refuse() {
+    @Override
+    public void refuse() {
         finish();
         hasUnservedRecords = true;
     }
 
-    /** Returns how the stream starts at the scan's position, or null if the next probe must decide. */
-    @Nullable
-    Answer judgeFinding(Probe probe, Finding finding) {
+    @Override
+    public @Nullable Answer judgeFinding(Probe probe, Finding finding) {
         if (probe.purpose() == Purpose.LATER_RECORD) {
             OriginHeader predecessor = finding.predecessor();
             OriginPosition start = predecessor == null ? getStart(probe.index()) : predecessor.getNextPosition();

@@ -6,6 +6,7 @@ import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.feed.CopyListener;
 import io.sitemirror.worker.feed.CopyRequest;
 import io.sitemirror.worker.feed.CopyStart;
+import io.sitemirror.worker.feed.CopySubscription;
 import io.sitemirror.worker.feed.OriginState;
 import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.worker.history.OriginHistory;
@@ -18,6 +19,7 @@ import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.offsetsync.map.OffsetMap;
 import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.runtime.Scheduler;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,8 +50,12 @@ final class CopyReader implements LogCursor, LogListener {
         void onChunk(LogChunk chunk);
 
         /** The last event. */
-        void onCopyEnd(boolean hasUnservedRecords);
+        void endCopyStream(CopyListener.End end);
     }
+
+    /** Two of these fit into the timeout after which a target continues without an answer. */
+    private static final Duration STALL_CHECK_INTERVAL =
+            Duration.ofNanos(CopySubscription.UNAVAILABLE_TIMEOUT_NANOS / 3);
 
     /** Batches that were fetched before the writer had mapped them. */
     private final ArrayDeque<LogBatch> unmappedBatches = new ArrayDeque<>(1);
@@ -61,12 +67,13 @@ final class CopyReader implements LogCursor, LogListener {
     private final CopyRequest request;
     private final Listener listener;
     private final Cancellable watch;
+    private final Cancellable stallCheck;
     private CopyStates.@Nullable State state;
 
     /** The state that {@link #matcher} examines. Its scans end with that map, because later records need other probes. */
     private CopyStates.@Nullable State matchedState;
 
-    private @Nullable CopyMatcher matcher;
+    private @Nullable CopySearch matcher;
     private CopyMatcher.@Nullable Probe probe;
     private @Nullable CopySeek seek;
     private @Nullable CopyScan scan;
@@ -82,6 +89,7 @@ final class CopyReader implements LogCursor, LogListener {
     /** A search has found nothing, and is repeated once the writer has reached {@link #awaitedEnd}. */
     private boolean waitsForAppends;
 
+    private boolean hasRead;
     private boolean found;
     private boolean paused;
     private boolean cancelled;
@@ -104,6 +112,7 @@ final class CopyReader implements LogCursor, LogListener {
         this.request = request;
         this.listener = listener;
         watch = states.watchCopy(copy, scheduler, this::onState);
+        stallCheck = scheduler.scheduleRepeatedly(STALL_CHECK_INTERVAL, this::checkStall);
     }
 
     @Override
@@ -127,6 +136,7 @@ final class CopyReader implements LogCursor, LogListener {
     public void cancel() {
         cancelled = true;
         watch.cancel();
+        stallCheck.cancel();
         stopScan();
     }
 
@@ -138,6 +148,7 @@ final class CopyReader implements LogCursor, LogListener {
 
     @Override
     public void onChunk(LogChunk chunk) {
+        hasRead = true;
         unmappedBatches.addAll(chunk.batches());
         fetchedEndOffset = chunk.nextPosition().offset();
         requireNonNull(scan).setLogStartOffset(chunk.logStartOffset());
@@ -179,9 +190,19 @@ final class CopyReader implements LogCursor, LogListener {
         } else if (matcher == null && !(waitsForAppends && awaitsAppends(newState))) {
             waitsForAppends = false;
             matchedState = newState;
-            matcher = new CopyMatcher(newState, compacted, request);
+            matcher = request.auditedOffset() >= 0
+                    ? new CopyAudit(newState, request)
+                    : new CopyMatcher(newState, compacted, request);
             startNextProbe();
         }
+    }
+
+    /** A target passes its gap after a stall, unless it learns that this copy has records there. */
+    private void checkStall() {
+        if (!found && !hasRead && state != null && new CopyAudit(state, request).holdsRecordsInGap()) {
+            endStream(CopyListener.End.NEXT_RECORDS);
+        }
+        hasRead = false;
     }
 
     private static boolean hasSameSegments(OffsetMap first, OffsetMap second) {
@@ -236,7 +257,7 @@ final class CopyReader implements LogCursor, LogListener {
 
     private void startNextProbe() {
         stopScan();
-        CopyMatcher current = requireNonNull(matcher);
+        CopySearch current = requireNonNull(matcher);
         CopyMatcher.Probe next = current.takeProbe();
         probe = next;
         if (next != null) {
@@ -256,8 +277,10 @@ final class CopyReader implements LogCursor, LogListener {
                 onState(requireNonNull(state));
             });
             seek.start();
-        } else if (request.follow() ? current.hasUnservedRecords() : !awaitsAppends(requireNonNull(matchedState))) {
-            endStream(current.hasUnservedRecords());
+        } else if (request.follow()
+                ? current.getEnd() != CopyListener.End.COMPLETE
+                : !awaitsAppends(requireNonNull(matchedState))) {
+            endStream(current.getEnd());
         } else {
             restartSearch();
             waitsForAppends = !request.follow();
@@ -372,9 +395,13 @@ final class CopyReader implements LogCursor, LogListener {
     }
 
     private void endStream(boolean hasUnservedRecords) {
+        endStream(hasUnservedRecords ? CopyListener.End.UNSERVED_RECORDS : CopyListener.End.COMPLETE);
+    }
+
+    private void endStream(CopyListener.End end) {
         if (!cancelled) {
             cancel();
-            listener.onCopyEnd(hasUnservedRecords);
+            listener.endCopyStream(end);
         }
     }
 

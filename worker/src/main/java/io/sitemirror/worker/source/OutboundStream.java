@@ -429,12 +429,12 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
         activityNanos = context.scheduler().getNanoTime();
     }
 
-    @Override
-    public void onCopyEnd(boolean hasUnservedRecords) {
+    void onCopyEnd(boolean hasUnservedRecords) {
         endCopyStream(hasUnservedRecords ? CopyListener.End.UNSERVED_RECORDS : CopyListener.End.COMPLETE);
     }
 
-    private void endCopyStream(CopyListener.End end) {
+    @Override
+    public void endCopyStream(CopyListener.End end) {
         if (state != State.ENDED) {
             stopReading();
             state = State.ENDED;

@@ -6,7 +6,8 @@ import java.time.Instant;
  * The latest loss of one kind at one subject. It is a problem until an operator acknowledges its {@code id}.
  *
  * @param id equal for two reports only if they describe the same event
- * @param lastOffset for {@link #FOREIGN_RECORDS}, the copy's offset of the last such record; otherwise -1
+ * @param lastOffset for {@link #FOREIGN_RECORDS}, the copy's offset of the last such record; for an unanswered gap, its
+ *     origin offset; otherwise -1
  */
 public record Incident(String id, String kind, String subject, String cause, String fix, long timeMs, long lastOffset) {
     public static final String FOREIGN_RECORDS = "foreign_records";

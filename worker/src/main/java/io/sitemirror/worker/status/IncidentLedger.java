@@ -17,6 +17,9 @@ public final class IncidentLedger {
     private final Map<String, Incident> unstored = new LinkedHashMap<>();
     private final Map<String, String> acknowledgedIds = new HashMap<>();
 
+    /** The incidents whose acknowledgement this worker has yet to store. */
+    private final Map<String, Incident> withdrawn = new LinkedHashMap<>();
+
     /** Derived from the others, so that a report does not visit acknowledged incidents. */
     private final Map<String, Problem> openProblems = new TreeMap<>();
 
@@ -74,7 +77,24 @@ public final class IncidentLedger {
     /** Applies an acknowledgement that was read from the topic. It does not cover a later incident. */
     public synchronized void applyAcknowledgement(String key, String incidentId) {
         acknowledgedIds.put(key, incidentId);
+        withdrawn.computeIfPresent(key, (unused, pending) -> pending.id().equals(incidentId) ? null : pending);
         updateProblem(key);
+    }
+
+    /** Acknowledges an incident that has proved harmless, or that another one has replaced. */
+    public synchronized void withdrawIncident(Incident incident) {
+        if (storeAttached) {
+            withdrawn.put(incident.toKey(), incident);
+        } else {
+            applyAcknowledgement(incident.toKey(), incident.id());
+        }
+    }
+
+    /** Lists nothing while an incident is unstored, which may be the replacement of a withdrawn one. */
+    public synchronized List<Incident> listWithdrawn(int maxCount) {
+        return withdrawn.values().stream()
+                .limit(unstored.isEmpty() ? maxCount : 0)
+                .toList();
     }
 
     /** Stores the open incidents again, because the topic has lost records. */

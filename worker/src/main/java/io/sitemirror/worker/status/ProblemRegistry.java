@@ -45,6 +45,14 @@ public final class ProblemRegistry {
         logProblem(new Problem(kind, subject, cause, fix));
     }
 
+    /** Adds an {@link Incident} with an offset, which is logged only if none of its kind and subject is open. */
+    public void reportIncident(String kind, String subject, String cause, String fix, long offset) {
+        if (incidents.addIncident(new Incident(
+                UUID.randomUUID().toString(), kind, subject, cause, fix, System.currentTimeMillis(), offset))) {
+            logProblem(new Problem(kind, subject, cause, fix));
+        }
+    }
+
     /** Adds the {@link Incident} of a record that another application wrote to {@code copy}. Any worker can find it again. */
     public void reportForeignRecord(TopicIdPartition copy, long offset) {
         Incident incident = new Incident(

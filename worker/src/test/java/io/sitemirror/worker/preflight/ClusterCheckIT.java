@@ -103,6 +103,8 @@ class ClusterCheckIT {
         assertThat(listFailures(
                         "replication: {sync-acls: true}\ntopics: {exclude: [hidden, pipelines, connect-offsets]}"))
                 .isEmpty();
+        assertThat(listFailures("lost-sites: [west]\ntopics: {exclude: [hidden, pipelines, connect-offsets]}"))
+                .anyMatch(failure -> failure.contains("west.*"));
     }
 
     @Test

@@ -54,6 +54,9 @@ final class OriginHistoryModel {
         /** The records that the copy has passed while their only holder was unreachable. */
         final BitSet excusedNumbers = new BitSet();
 
+        /** The records that no site held when the origin returned. */
+        final BitSet delayedNumbers = new BitSet();
+
         long nextOffset;
     }
 
@@ -107,6 +110,17 @@ final class OriginHistoryModel {
 
     void removeExcusedNumbers(ThreeSiteFixture.Site site, BitSet numbers) {
         numbers.andNot(readCopy(site).excusedNumbers);
+        numbers.andNot(readCopy(site).delayedNumbers);
+    }
+
+    /** Returns the records of {@code holder} that {@code site} has passed while that was unreachable. */
+    BitSet findPassedNumbers(ThreeSiteFixture.Site site, ThreeSiteFixture.Site holder) {
+        BitSet numbers = getHeldNumbers(holder);
+        numbers.and(readCopy(site).excusedNumbers);
+        numbers.andNot(readCopy(site).delayedNumbers);
+        removeSupersededNumbers(numbers);
+        getCopiedNumbers(site).forEach(numbers::clear);
+        return numbers;
     }
 
     /** Excuses {@code site} for the records that the origin no longer has, and returns whether it lacks any. */
@@ -125,7 +139,7 @@ final class OriginHistoryModel {
         numbers.set(0, records.size());
         getOriginNumbers().forEach(numbers::clear);
         survivors.forEach(site -> getCopiedNumbers(site).forEach(numbers::clear));
-        survivors.forEach(site -> readCopy(site).excusedNumbers.or(numbers));
+        survivors.forEach(site -> readCopy(site).delayedNumbers.or(numbers));
     }
 
     /** Returns whether {@code holder} has a record that both the origin and {@code site} lack. */

@@ -416,8 +416,9 @@ class PeerCopyTest {
                 .contains(PartitionProblems.ORIGIN_DIVERGED, PartitionProblems.ORIGIN_RECREATED);
     }
 
-    @Test
-    void leavesAPeerWhoseBrokersFailDuringItsStream() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void waitsForAPeerWhoseBrokersFailDuringItsStream(boolean workersFail) {
         sites.network.setRate("east", "harbor", 20_000);
         lagHarbor(() -> IntStream.range(0, 1_500).forEach(index -> partition.appendRecords(50)));
         sites.advanceMillis(30_000);
@@ -433,10 +434,61 @@ class PeerCopyTest {
 
         sites.east.getLog(0).setHealth(SimulatedLog.Health.LEADERLESS);
         sites.advanceMillis(120_000);
+        assertThat(partition.getCopiedNumbers(sites.harbor)).doesNotContain(75_005);
+        assertThat(sites.harbor.getProblemKinds()).contains(LongerCopyReporter.LONGER_COPY_AT_PEER);
 
-        assertThat(partition.getCopiedNumbers(sites.harbor))
-                .hasSizeBetween(7, 75_000)
-                .endsWith(75_005);
+        if (workersFail) {
+            sites.isolate(sites.east);
+            sites.advanceMillis(20_000);
+            assertThat(partition.getCopiedNumbers(sites.harbor))
+                    .hasSizeBetween(7, 75_000)
+                    .endsWith(75_005);
+            assertThat(sites.harbor.getProblemKinds()).contains(PartitionProblems.PEER_UNANSWERED);
+        } else {
+            sites.east.getLog(0).setHealth(SimulatedLog.Health.WRITABLE);
+            sites.advanceMillis(120_000);
+            assertHarborHas(75_006);
+        }
+    }
+
+    /** Harbor's copy ends at offset 5, so the tail starts before, at or after that. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5, 10})
+    void waitsAtALostTailWhileItsHolderHasNoBrokers(int lostOffset) {
+        lagHarbor(() -> IntStream.range(0, 20).forEach(index -> partition.appendRecords(1)));
+        sites.east.getLog(0).setHealth(SimulatedLog.Health.LEADERLESS);
+        partition.loseTail(lostOffset, false);
+        partition.appendRecords(1);
+        sites.network.healAll();
+        sites.advanceMillis(60_000);
+        assertThat(sites.harbor.getProblemKinds()).contains(LongerCopyReporter.LONGER_COPY_AT_PEER);
+
+        sites.east.getLog(0).setHealth(SimulatedLog.Health.WRITABLE);
+        sites.advanceMillis(20_000);
+        assertHarborHas(26);
+        assertThat(sites.harbor.getProblemKinds()).isSubsetOf(PartitionProblems.ORIGIN_DIVERGED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reportsAGapThatItPassesUnansweredUntilThePeerReturns(boolean losesTail) {
+        lagHarbor(() -> IntStream.range(0, 20).forEach(index -> partition.appendRecords(1)));
+        sites.isolate(sites.east);
+        partition.loseTail(losesTail ? 10 : 25, false);
+        partition.appendRecords(1);
+        sites.heal(sites.north, sites.harbor);
+        sites.advanceMillis(20_000);
+        assertThat(partition.getCopiedNumbers(sites.harbor)).endsWith(losesTail ? 9 : 24, 25);
+        assertThat(sites.harbor.getProblemKinds()).contains(PartitionProblems.PEER_UNANSWERED);
+
+        IntStream.range(0, 2).forEach(index -> sites.harbor.restartWorker(index, () -> {}));
+        sites.harbor.assignShards(0, 1);
+        sites.network.healAll();
+        sites.advanceMillis(20_000);
+
+        assertThat(sites.harbor.getProblemKinds())
+                .filteredOn(kind -> kind.contains("peer"))
+                .isEqualTo(losesTail ? List.of(PartitionProblems.RECORDS_ONLY_AT_PEER) : List.of());
     }
 
     @Test
@@ -551,13 +603,11 @@ class PeerCopyTest {
                         "east",
                         new OriginPartition("north", ThreeSiteFixture.TOPIC, 0),
                         new CopyRequest(
-                                start,
-                                TargetCopy.createEmpty(true),
-                                new OriginState(OriginState.Verdict.NONE, null, null, null),
-                                true,
-                                true,
-                                true,
-                                null),
+                                        start,
+                                        TargetCopy.createEmpty(true),
+                                        new OriginState(OriginState.Verdict.NONE, null, null, null),
+                                        true)
+                                .withFollow(),
                         new CopyListener() {
                             @Override
                             public void onHistory(OriginHistory history, long segmentHistoryId) {}

@@ -1,12 +1,17 @@
 package io.sitemirror.worker.sink;
 
+import static io.sitemirror.worker.sink.status.PartitionProblems.FORMER_TOPIC_UNFINISHED;
+import static io.sitemirror.worker.sink.status.PartitionProblems.PEER_UNANSWERED;
+import static io.sitemirror.worker.sink.status.PartitionProblems.RECORDS_ONLY_AT_PEER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.worker.sink.ThreeSiteFixture.Site;
+import io.sitemirror.worker.status.Problem;
 import io.sitemirror.worker.testing.TestConfigs;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -16,16 +21,30 @@ import java.util.stream.IntStream;
 final class SurvivorSimulation implements AutoCloseable {
     private static final int PARTITION_COUNT = 2;
     private static final int EPISODE_COUNT = 3;
+    private static final int ELECTION_EPISODE_COUNT = 4;
     private static final long CONVERGENCE_TIMEOUT_MS = 90_000;
     private static final long CUT_DURATION_MS = 30_000;
     private static final long MAX_RETURN_DELAY_NANOS = 2_000_000_000L;
     private static final boolean TRACE = Boolean.getBoolean("simulation.trace");
-    private static final List<Outcome> OUTCOMES = List.of(Outcome.values());
+    private static final List<Outcome> OUTCOMES = List.of(
+            Outcome.STAYS_DARK,
+            Outcome.INTACT,
+            Outcome.LOST_TAIL,
+            Outcome.RESTORED,
+            Outcome.RETENTION,
+            Outcome.RECREATED,
+            Outcome.EMPTY);
+    private static final List<Outcome> ELECTION_OUTCOMES = List.of(
+            Outcome.STAYS_DARK, Outcome.LOST_TAIL, Outcome.TAIL_RETURNS, Outcome.TAIL_RETURNS, Outcome.TAIL_RETURNS);
+
+    private static final List<String> LOSS_KINDS =
+            List.of(RECORDS_ONLY_AT_PEER, FORMER_TOPIC_UNFINISHED, "offsets_deleted");
 
     private enum Outcome {
         STAYS_DARK,
         INTACT,
         LOST_TAIL,
+        TAIL_RETURNS,
         RESTORED,
         RETENTION,
         RECREATED,
@@ -76,17 +95,30 @@ final class SurvivorSimulation implements AutoCloseable {
     }
 
     void runEpisodes() {
+        runEpisodes(EPISODE_COUNT, episode -> OUTCOMES.get(random.nextInt(OUTCOMES.size())));
+    }
+
+    /** The first episode loses a tail. Most of the others elect the former leader, which brings a lost tail back. */
+    void runUncleanElections() {
+        runEpisodes(
+                ELECTION_EPISODE_COUNT,
+                episode -> episode == 0
+                        ? Outcome.LOST_TAIL
+                        : ELECTION_OUTCOMES.get(random.nextInt(ELECTION_OUTCOMES.size())));
+    }
+
+    private void runEpisodes(int episodeCount, IntFunction<Outcome> outcomes) {
         trace("compacted=" + compacted + ", assignsHistoryIds=" + assignsHistoryIds);
         startedLate = random.nextInt(3) == 0;
         sites.advanceMillis(startedLate ? 0 : 2_000);
         boolean lags = false;
-        for (int episode = 0; episode < EPISODE_COUNT; episode++) {
+        for (int episode = 0; episode < episodeCount; episode++) {
             delaysRequests = random.nextInt(3) == 0;
             if (!lags) {
                 createLag();
             }
             startedLate = false;
-            Outcome outcome = OUTCOMES.get(random.nextInt(OUTCOMES.size()));
+            Outcome outcome = outcomes.apply(episode);
             trace("origin is dark, and will be " + outcome);
             healSurvivors();
             sites.isolate(sites.north);
@@ -96,7 +128,7 @@ final class SurvivorSimulation implements AutoCloseable {
                 return;
             }
             // The origin then fails again before one survivor has learnt of its state.
-            lags = episode < EPISODE_COUNT - 1 && outcome != Outcome.EMPTY && random.nextInt(4) == 0;
+            lags = episode < episodeCount - 1 && outcome != Outcome.EMPTY && random.nextInt(4) == 0;
             returnOrigin(outcome, lags ? List.of(survivors.get(random.nextInt(2))) : survivors);
             if (!lags) {
                 waitWhileSurvivorsAreCut();
@@ -183,6 +215,10 @@ final class SurvivorSimulation implements AutoCloseable {
     private void damageOrigin(OriginHistoryModel partition, Outcome outcome) {
         if (outcome == Outcome.RECREATED || outcome == Outcome.EMPTY) {
             partition.startNewTopic();
+            return;
+        }
+        if (outcome == Outcome.TAIL_RETURNS) {
+            partition.electFormerLeader();
             return;
         }
         long offset = random.nextLong(partition.getOriginLog().getEndOffset() + 1);
@@ -331,6 +367,31 @@ final class SurvivorSimulation implements AutoCloseable {
         }
         checkCopies();
         assertThat(describeMissingRecords(originServes)).isEmpty();
+        survivors.forEach(this::checkReports);
+    }
+
+    /** A site reports the records of its peer that it has passed unasked, and no others. */
+    private void checkReports(Site site) {
+        for (int waitedMs = 0; site.getProblemKinds().contains(PEER_UNANSWERED); waitedMs += 1_000) {
+            assertThat((long) waitedMs)
+                    .as("time for which %s has not settled an unanswered gap", site.name)
+                    .isLessThan(CONVERGENCE_TIMEOUT_MS);
+            sites.advanceMillis(1_000);
+        }
+        for (OriginHistoryModel partition : partitions) {
+            List<String> kinds = site.problems.getProblems().stream()
+                    .filter(problem -> problem.subject().equals(ThreeSiteFixture.COPY + "-" + partition.getIndex()))
+                    .map(Problem::kind)
+                    .toList();
+            BitSet passedNumbers = partition.findPassedNumbers(site, getPeer(site));
+            String description = "incidents of partition %d at %s, which lacks %s"
+                    .formatted(partition.getIndex(), site.name, passedNumbers);
+            if (!passedNumbers.isEmpty() && assignsHistoryIds) {
+                assertThat(kinds).as(description).containsAnyElementsOf(LOSS_KINDS);
+            } else if (!hasCompacted && !hasTrimmed && !partition.hasOnlyCopyOfRecords(getPeer(site), site)) {
+                assertThat(kinds).as(description).doesNotContain(RECORDS_ONLY_AT_PEER);
+            }
+        }
     }
 
     private boolean advanceUntilEqual(boolean originServes, long timeoutMs) {

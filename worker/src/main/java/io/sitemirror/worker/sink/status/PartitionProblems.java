@@ -28,6 +28,8 @@ public final class PartitionProblems {
     public static final String POSSIBLE_MISSED_TOMBSTONES = "possible_missed_tombstones";
     public static final String ORIGIN_RECREATED = "origin_recreated";
     public static final String FORMER_TOPIC_UNFINISHED = "former_topic_unfinished";
+    public static final String PEER_UNANSWERED = "peer_unanswered";
+    public static final String RECORDS_ONLY_AT_PEER = "records_only_at_peer";
     public static final String COPY_TRUNCATED = "copy_truncated";
     public static final String COPY_UNVERIFIED = "copy_unverified";
     public static final String DUPLICATE_RECORDS = "duplicate_records";
@@ -128,7 +130,7 @@ public final class PartitionProblems {
                 OFFSETS_DELETED,
                 "The origin deleted offsets %d to %d before copying reached them. Any committed records among them are missing from the copy; they may also have held only markers or aborted records."
                         .formatted(firstOffset, endOffset - 1),
-                "Raise the origin topic's retention above the longest outage plus its recovery time.");
+                "Another site's copy can have them if it did not answer. Raise the origin topic's retention above the longest outage plus its recovery time.");
     }
 
     public void reportDivergence(long firstOffset, long endOffset) {
@@ -176,6 +178,38 @@ public final class PartitionProblems {
                                 hasRecords
                                         ? "holds later records of it, but not all from that offset on"
                                         : "did not answer, and may hold later records of it"),
+                "Consumers that need those records must read them at site " + peer + ".");
+    }
+
+    /** The incident keeps the lowest origin offset of all gaps that it stands for. */
+    public void reportUnansweredGap(long originOffset, String peer) {
+        Incident open = findUnansweredGap();
+        long knownOffset = open == null ? originOffset : Math.min(originOffset, open.lastOffset());
+        long firstOffset = registry.getIncidents().isLoaded() ? knownOffset : 0;
+        registry.reportIncident(
+                PEER_UNANSWERED,
+                subject,
+                "Copying continued in another leader epoch or history of the origin, after offset %d, while site %s did not answer. If the origin lost records there, that site may hold them."
+                        .formatted(firstOffset, peer),
+                "Restore site %s; this incident ends when it answers. If it will never return, move it to lost-sites."
+                        .formatted(peer),
+                firstOffset);
+    }
+
+    /** Returns the open incident of {@link #reportUnansweredGap}, or null. */
+    public @Nullable Incident findUnansweredGap() {
+        return registry.getIncidents().findOpenIncident(Incident.toKey(PEER_UNANSWERED, subject));
+    }
+
+    public void withdrawIncident(Incident incident) {
+        registry.getIncidents().withdrawIncident(incident);
+    }
+
+    public void reportPassedRecords(String peer, long firstOffset) {
+        reportIncident(
+                RECORDS_ONLY_AT_PEER,
+                "Site %s holds records that the origin has lost, at or after offset %d. This copy passed them while that site did not answer, and cannot insert them."
+                        .formatted(peer, firstOffset),
                 "Consumers that need those records must read them at site " + peer + ".");
     }
 

@@ -104,6 +104,18 @@ public final class RelayedTopics {
         return topics;
     }
 
+    /** Returns the sites whose copies of a lost origin {@link #listTopics} does not have yet. Thread-safe. */
+    public List<String> listAwaitedPeers() {
+        Set<String> lostSites = Set.copyOf(config.get().lostSites());
+        return origins.getExports().entrySet().stream()
+                .filter(exports -> !lostSites.isEmpty()
+                        && exports.getValue().aclPolicy() != AclPolicy.UNKNOWN
+                        && !(unreachableOrigins.containsAll(lostSites)
+                                && peers.getExports().containsKey(exports.getKey())))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
     /**
      * Returns the topics of each unreachable origin according to a peer that receives its whole list. That list is as
      * recent as the peer's copies. Thread-safe.

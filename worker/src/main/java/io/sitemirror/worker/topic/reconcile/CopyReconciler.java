@@ -228,6 +228,10 @@ final class CopyReconciler {
         if (!isAccepted(origin) || complete) {
             return;
         }
+        if (isLost(origin)) {
+            reportMissingCopies(
+                    relayed.peer(), "has copies of the lost site " + origin.site() + " that this site lacks.");
+        }
         if (known != null) {
             OriginTopic topic = known.origin();
             if (topic.topicId().equals(origin.topicId())) {
@@ -252,6 +256,16 @@ final class CopyReconciler {
                             "Restore site " + origin.site()
                                     + ", or give the copy its ACLs and list the topic in replication.acl-exempt-topics.");
         }
+    }
+
+    /** Keeps the site from being ready. {@code state} completes a sentence about {@code peer}. */
+    void reportMissingCopies(String peer, String state) {
+        context.problems()
+                .report(
+                        "longer_copy_at_peer",
+                        "topics at " + peer,
+                        "Site " + peer + " " + state,
+                        "Wait until the copies are created. If this lasts, see the other problems of this site.");
     }
 
     private boolean isLost(OriginTopic origin) {

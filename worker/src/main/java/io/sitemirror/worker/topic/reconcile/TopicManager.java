@@ -276,6 +276,10 @@ public final class TopicManager implements AutoCloseable {
             compactionPauses.setListedSites(exports.keySet().stream()
                     .filter(membership::isSiteReachable)
                     .collect(Collectors.toSet()));
+            relayedTopics.listAwaitedPeers().stream()
+                    .filter(membership::isSiteReachable)
+                    .forEach(peer -> copyReconciler.reportMissingCopies(
+                            peer, "has not listed its copies of the lost sites yet."));
             copyReconciler.reconcileCopies(
                     exports, relayedTopics.listTopics(), admission.createRefusalLookup(exports, aclResult));
             measureSizes();

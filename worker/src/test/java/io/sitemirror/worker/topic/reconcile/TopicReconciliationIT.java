@@ -147,6 +147,9 @@ class TopicReconciliationIT {
             }
             assertThat(harbor.describeConfigs("west.stock").get("cleanup.policy"))
                     .contains("compact");
+            harbor.relayedTopics.add(new RelayedTopics.RelayedTopic(
+                    new OriginTopic("west", "restricted", getOriginId("restricted"), 1, Map.of()), "east", false));
+            waitForProblem("topics at east", "has copies of the lost site west that this site lacks");
         } finally {
             harbor.relayedTopics.clear();
             harbor.config.set(previous);

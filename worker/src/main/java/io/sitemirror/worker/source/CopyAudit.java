@@ -1,0 +1,133 @@
+package io.sitemirror.worker.source;
+
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.feed.CopyListener.End;
+import io.sitemirror.worker.feed.CopyRequest;
+import io.sitemirror.worker.feed.OriginState;
+import io.sitemirror.worker.history.HistoryPosition;
+import io.sitemirror.worker.offsetsync.map.OffsetMap;
+import io.sitemirror.worker.offsetsync.map.OffsetRange;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Looks for a lost tail beyond {@link CopyRequest#auditedOffset} that a target has passed, or for one at which it waits. */
+final class CopyAudit implements CopySearch {
+    private final CopyStates.State state;
+    private final OffsetMap map;
+    private final CopyRequest request;
+    private final CopyLineage lineage;
+    private int nextIndex;
+    private End result = End.COMPLETE;
+
+    CopyAudit(CopyStates.State state, CopyRequest request) {
+        this.state = state;
+        this.request = request;
+        map = state.map();
+        lineage = new CopyLineage(map, state.history(), request.target());
+    }
+
+    /** Returns whether the copy has records in the gap at which the target waits. The map shows that without a broker. */
+    boolean holdsRecordsInGap() {
+        return IntStream.range(0, map.segments().size()).anyMatch(this::reachesIntoGap);
+    }
+
+    private boolean reachesIntoGap(int index) {
+        OriginPosition position = request.position();
+        OriginPosition end = findRecordsEnd(index);
+        HistoryPosition targetEnd = request.target().getLastRecordEnd();
+        if (end == null
+                || targetEnd == null
+                || !end.topicId().equals(position.topicId())
+                || end.offset() <= position.offset()
+                || lineage.lacksPosition(index, targetEnd)
+                || findHeldEnd(index) >= end.offset()) {
+            return false;
+        }
+        OriginState origin = request.origin();
+        OriginState.Successor successor = origin.successor();
+        if (successor != null) {
+            return end.leaderEpoch() < successor.leaderEpoch()
+                    ? successor.record() != null && end.offset() > successor.offset()
+                    : lineage.isLost(index);
+        }
+        return origin.start() != null
+                || (origin.verdict() == OriginState.Verdict.DIVERGED
+                        && (end.leaderEpoch() == position.leaderEpoch() || lineage.hasPosition(index, targetEnd)));
+    }
+
+    @Override
+    public CopyMatcher.@Nullable Probe takeProbe() {
+        while (result != End.NEXT_RECORDS && nextIndex < map.segments().size()) {
+            int index = nextIndex++;
+            OriginPosition end = map.getSegmentEnd(index);
+            long heldEnd = Math.max(findHeldEnd(index), request.auditedOffset());
+            if (heldEnd < end.offset()
+                    && (request.auditedOffset() == 0 || request.target().hasTopic(end.topicId()))
+                    && !(isLast(index) && state.servedByOrigin())) {
+                return new CopyMatcher.Probe(CopyMatcher.Purpose.RECORDS, index, lineage.findPosition(index, heldEnd));
+            }
+        }
+        return null;
+    }
+
+    /** The target can still get a tail that continues its last record. */
+    @Override
+    public CopyMatcher.@Nullable Answer judgeFinding(CopyMatcher.Probe probe, CopyScan.Finding finding) {
+        int index = probe.index();
+        HistoryPosition targetEnd = request.target().getLastRecordEnd();
+        if (finding.next() != null) {
+            boolean passed = targetEnd != null
+                    && (isLast(index) ? lineage.isLost(index) : !lineage.hasPosition(index, targetEnd));
+            result = passed ? End.NEXT_RECORDS : End.UNSERVED_RECORDS;
+        }
+        return null;
+    }
+
+    @Override
+    public void refuse() {
+        result = End.UNSERVED_RECORDS;
+    }
+
+    /** {@link End#NEXT_RECORDS} stands for passed records, and {@link End#UNSERVED_RECORDS} for no decision yet. */
+    @Override
+    public End getEnd() {
+        return result;
+    }
+
+    private boolean isLast(int index) {
+        return index == map.segments().size() - 1;
+    }
+
+    /** Returns the offset up to which the target has the segment's history. Where IDs do not show that, leader epochs do. */
+    private long findHeldEnd(int index) {
+        OriginPosition end = map.getSegmentEnd(index);
+        return request.target().segmentEnds().stream()
+                .filter(held -> !lineage.isComparable(index, held)
+                        && held.topicId().equals(end.topicId())
+                        && held.leaderEpoch() == end.leaderEpoch())
+                .mapToLong(HistoryPosition::offset)
+                .reduce(lineage.findPassedEnd(index), Math::max);
+    }
+
+    /** Returns the position after the segment's last record, its end if the ranges do not show that, or null if it is empty. */
+    private @Nullable OriginPosition findRecordsEnd(int index) {
+        OriginPosition end = map.getSegmentEnd(index);
+        long startOffset = map.segments().get(index).copyOffset();
+        long endOffset = map.getSegmentEndOffset(index);
+        OffsetRange last = null;
+        long emptyFromOffset = map.getRecordsEndOffset();
+        for (OffsetRange range : map.progress().ranges()) {
+            if (range.copyOffset() >= endOffset) {
+                emptyFromOffset = range.emptyFromOffset();
+                break;
+            }
+            last = range;
+        }
+        if (Math.min(emptyFromOffset, endOffset) <= startOffset) {
+            return null;
+        }
+        return last != null && last.getCopyEndOffset() == emptyFromOffset
+                ? new OriginPosition(end.topicId(), last.originLeaderEpoch(), last.getOriginEndOffset())
+                : end;
+    }
+}
