@@ -28,7 +28,7 @@ The core has no clock and no I/O. Times and lookup results arrive in events, and
 | `Checkpoint.merge` | Union, without each checkpoint that a later one of the same site includes. Import, relay and return are this one operation. |
 | `Version.revision` | Orders one site's checkpoints of one lineage if the offset does not: a new gap, a recreated topic, changed metadata |
 | `Version.deletion` | Marks a commit that was deleted at its site. It raises no offset. |
-| `Version.overrideBase` | The rewinds of the offset that an override continued. A replay cannot derive an override, so a site that gets one back continues it if its offset has those rewinds. |
+| `Version.baseRewinds` | The rewinds that a replay of the site's log derives at least: its own last one, or those of the offset that an override continued. A site that gets a checkpoint back continues it if its offset has them. |
 | `Selection` | Drops superseded lineages. Disjoint starts or a declaration make a conflict. |
 | `CheckpointSelector` | The furthest of each lineage, then the lowest, compared as local offsets |
 | `GroupFacts` | Topics, patterns, traits, last activity, deletions and their acknowledgements. Every site merges and exports them. |

@@ -77,3 +77,14 @@ It was undone, and the first test is expected to fail. A mark for overrides in t
 |---|---|---|
 | A site's commits are compacted too, and the group has moved on | A false conflict | An independent consumer started there without an offset. Both leave one commit and no state, and without the conflict that consumer would skip. |
 | An origin's leader changed between the restored commit and the backup | The group repeats from that change | The leader changed after the backup, and again at the restore. The later epoch then has other records at the same offsets. A comparison with a copy would show that, and was not attempted. |
+
+## False successes of the state machine
+
+In 5 of 8,000 seeds, a site lost its state's tail and got back a checkpoint with a rewind that its replay had not derived. That checkpoint replaced every later commit, so no site knew of them, and `failover` exited with 0.
+
+| History | Fix | Test in `LostStateTailTest` |
+|---|---|---|
+| The site's own rewind followed a lost override (four seeds) | Every own rewind names itself as `baseRewinds`, which a replay derives | `rewindAfterALostOverrideDoesNotHoldBackTheRunningGroup` |
+| The rewind had come with a translation (103553) | The commits get a start ID of their own. They are still superseded, but no longer replaced, and a move is `rewound`. | `commitsThatMayLackARegainedRewindAreReportedAsRewound` |
+
+The second still repeats: a restored site has the same replay, and there the rewind must apply. Only the identity of the checkpoint's commit record would tell them apart, which costs 8 bytes per checkpoint and a lookup.

@@ -62,3 +62,5 @@ and still failed `RaisedStartTest.deletionOfExpiredRecordsDirectlyAfterEachCommi
 
 DeleteRecords by an operator and by the consuming application are the same request, so `overtakenMemberThatCommitsAtOnceHasItsGap`, which is expected to fail, and `deletionShortlyBeforeTheCommitOfAMemberHoldsNoSite`
 need different results for one history. `retention.bytes` also moves the log start past young records, and Kafka does not say why it moved. Without a worker, nobody sees the records before their deletion.
+
+The 7 s are [deleted since](../position-gaps.md#raised-starts), which leaves the 5 s between two samples of the log start.

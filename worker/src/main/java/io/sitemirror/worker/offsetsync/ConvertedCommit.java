@@ -2,6 +2,7 @@ package io.sitemirror.worker.offsetsync;
 
 import io.sitemirror.client.OriginPosition;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -67,7 +68,7 @@ public record ConvertedCommit(
     }
 
     /** Returns the lost tail of which {@code loss} may have removed records, or null. A loss that follows a tail is in its replacement. */
-    public @Nullable OriginGap findLostTail(OriginGap loss) {
+    private @Nullable OriginGap findLostTail(OriginGap loss) {
         return streamGaps()
                 .skip(gaps == null ? 0 : Math.max(0, gaps.indexOf(loss)))
                 .filter(gap -> gap.overlapsLoss(loss))
@@ -75,85 +76,70 @@ public record ConvertedCommit(
                 .orElse(null);
     }
 
-    /** Returns this commit at its last position in the history that ends with {@code tail}, whose offsets later records reuse. */
-    public ConvertedCommit limitToLostTail(@Nullable OriginGap tail) {
-        OriginPosition readEnd = tail == null ? null : findReadEnd(tail.end().topicId());
-        if (tail == null || readEnd == null) {
-            return this;
-        }
-        boolean inReplacement = readEnd.leaderEpoch() > tail.start().leaderEpoch()
-                && readEnd.offset() > tail.end().offset();
-        return new ConvertedCommit(
-                Objects.requireNonNullElse(findTailReadEnd(tail), inReplacement ? tail.end() : readEnd), exact, gaps);
+    /** Returns this commit with each lost tail ending at its first record that a loss may have removed. */
+    public ConvertedCommit shortenTailsToLosses() {
+        return gaps == null
+                ? this
+                : withGaps(streamGaps()
+                        .map(tail -> streamGaps()
+                                .filter(loss -> tail.overlapsLoss(loss) && gaps.indexOf(loss) < gaps.indexOf(tail))
+                                .reduce(tail, OriginGap::endAtLoss)));
     }
 
-    /** Returns the position at which the consumer left the lost tail that has the point of divergence of {@code tail}, or null. */
-    private @Nullable OriginPosition findTailReadEnd(OriginGap tail) {
-        return streamGaps()
+    /**
+     * Returns this commit as one of another history, which shares only the records before {@code divergence}. What the consumer has
+     * read beyond it becomes a lost tail, so that no offset or loss stands for the other history's records.
+     */
+    public ConvertedCommit toLostTail(OriginPosition divergence) {
+        OriginGap tail = new OriginGap(position, divergence);
+        List<OriginGap> result = new ArrayList<>();
+        for (OriginGap gap : shortenTailsToLosses().streamGaps().toList()) {
+            if (!gap.start().topicId().equals(position.topicId()) || gap.end().offset() <= divergence.offset()) {
+                result.add(gap);
+            } else if (gap.isRetentionLoss()) {
+                tail = tail.endAtLoss(gap);
+                result.add(OriginGap.createLoss(gap.start(), Math.min(gap.end().offset(), divergence.offset())));
+            } else if (gap.end().offset() <= tail.start().offset()) {
+                result.add(gap);
+            }
+        }
+        result.removeIf(gap -> gap.start().equals(position)
+                || (gap.end().leaderEpoch() < 0
+                        && gap.start().topicId().equals(gap.end().topicId())
+                        && !gap.isRetentionLoss()));
+        if (tail.isDivergence()) {
+            result.add(tail);
+        }
+        return new ConvertedCommit(divergence, exact, result);
+    }
+
+    /** Returns how far the consumer has read the lost {@code tail}, or null if its gaps do not show that. */
+    public @Nullable OriginPosition findTailReadEnd(OriginGap tail) {
+        return shortenTailsToLosses()
+                .streamGaps()
                 .filter(gap -> gap.isDivergence()
-                        && tail.isDivergence()
                         && gap.end().topicId().equals(tail.end().topicId())
-                        && gap.end().offset() == tail.end().offset())
+                        && gap.end().offset() == tail.end().offset()
+                        && gap.start().leaderEpoch() <= tail.start().leaderEpoch())
                 .map(OriginGap::start)
-                .findFirst()
+                .max(Comparator.comparingLong(OriginPosition::offset))
                 .orElse(null);
     }
 
-    /** Returns the part of {@code loss} that none of {@code commits} has read, or null. It may be in the lost {@code tail}. */
-    public static @Nullable OriginGap findUnreadPart(
-            OriginGap loss, @Nullable OriginGap tail, List<ConvertedCommit> commits) {
+    /** Returns the part of {@code loss} that none of {@code commits}, which are in its history, has read, or null. */
+    public static @Nullable OriginGap findUnreadPart(OriginGap loss, List<ConvertedCommit> commits) {
         OriginPosition start = loss.start();
         OriginPosition end = loss.end();
         for (ConvertedCommit commit : commits) {
-            OriginGap unread = commit.precedesEpochOf(loss)
-                    ? new OriginGap(start, end)
-                    : commit.limitToLostTail(tail).findUnreadRange(end);
+            OriginGap unread = commit.precedesEpochOf(loss) ? new OriginGap(start, end) : commit.findUnreadRange(end);
             if (unread == null) {
                 return null;
             }
             start = unread.start().offset() > start.offset() ? unread.start() : start;
             end = unread.end();
         }
-        OriginGap result =
-                new OriginGap(start, new OriginPosition(end.topicId(), OriginPosition.UNKNOWN_EPOCH, end.offset()));
+        OriginGap result = OriginGap.createLoss(start, end.offset());
         return loss.isRetentionLoss() && result.isRetentionLoss() ? result : null;
-    }
-
-    /** Returns whether {@code gap} is a retention loss, all of whose records the consumer has read. */
-    public boolean hasReadLoss(OriginGap gap) {
-        if (!gap.isRetentionLoss() || precedesEpochOf(gap)) {
-            return false;
-        }
-        OriginGap unread = findUnreadRange(gap.end());
-        return unread == null || unread.end().offset() <= gap.start().offset();
-    }
-
-    /** Returns {@code gap}, the end of a former topic or a lost tail in another copy, without what this consumer has read beyond it. */
-    public OriginGap shortenGap(OriginGap gap) {
-        Uuid topicId = gap.start().topicId();
-        List<OriginGap> laterGaps = streamGaps()
-                .filter(own -> own.start().topicId().equals(topicId))
-                .filter(own -> !own.isRetentionLoss()
-                        || own.end().offset() > gap.start().offset())
-                .toList();
-        OriginPosition readEnd = null;
-        if (laterGaps.size() == 1
-                && laterGaps.get(0).end().topicId().equals(gap.end().topicId())) {
-            OriginGap own = laterGaps.get(0);
-            boolean sameTail = gap.isLostTail()
-                    && own.isLostTail()
-                    && own.end().offset() == gap.end().offset();
-            readEnd = sameTail || !gap.end().topicId().equals(topicId) ? own.start() : null;
-        } else if (laterGaps.isEmpty()
-                && position.topicId().equals(topicId)
-                && !gap.end().topicId().equals(topicId)) {
-            readEnd = position;
-        }
-        return readEnd != null
-                        && readEnd.offset() > gap.start().offset()
-                        && readEnd.leaderEpoch() >= gap.start().leaderEpoch()
-                ? new OriginGap(readEnd, gap.end())
-                : gap;
     }
 
     /** Returns this commit with {@code gap} before its other gaps. */

@@ -12,6 +12,11 @@ import org.jspecify.annotations.Nullable;
  * @param end the position from which it continued
  */
 public record OriginGap(OriginPosition start, OriginPosition end) {
+    /** Creates the loss of the records from {@code start} up to {@code endOffset}. */
+    public static OriginGap createLoss(OriginPosition start, long endOffset) {
+        return new OriginGap(start, new OriginPosition(start.topicId(), OriginPosition.UNKNOWN_EPOCH, endOffset));
+    }
+
     /** Returns whether the copy continued at a later offset of the same history. */
     public boolean isRetentionLoss() {
         return start.topicId().equals(end.topicId()) && start.offset() < end.offset();
@@ -45,7 +50,12 @@ public record OriginGap(OriginPosition start, OriginPosition end) {
                 && loss.end.offset() > end.offset();
     }
 
-    boolean startsAfter(OriginGap other) {
+    /** Returns this lost tail without the records from the start of {@code loss} on. */
+    OriginGap endAtLoss(OriginGap loss) {
+        return startsAfter(loss) ? new OriginGap(loss.start.offset() < end.offset() ? end : loss.start, end) : this;
+    }
+
+    public boolean startsAfter(OriginGap other) {
         return start.topicId().equals(other.start.topicId()) && start.offset() > other.start.offset();
     }
 

@@ -231,9 +231,10 @@ class OriginCommitGapTest extends SyncScenario {
         ConvertedCommit commit = convertCommitAfter(ORIGIN, 5, 0, shorterEnd);
 
         for (ConvertedCommit other : List.of(former, earlier)) {
-            List<OriginGap> gaps = commit.gaps().stream().map(other::shortenGap).toList();
-            assertThat(translateCommit(COPY, new ConvertedCommit(commit.position(), true, gaps)))
-                    .isEqualTo(new LocalPosition(expectedOffset, kind));
+            long otherOffset = translateCommit(COPY, other).offset();
+            LocalPosition translation = site.translate(
+                    translator -> translator.toLocal(COPY, commit.position(), commit.gaps(), -1, otherOffset));
+            assertThat(translation).isEqualTo(new LocalPosition(expectedOffset, kind));
         }
     }
 

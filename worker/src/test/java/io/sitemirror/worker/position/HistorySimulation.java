@@ -8,7 +8,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 
 /**
@@ -17,6 +19,9 @@ import org.apache.kafka.common.TopicPartition;
  */
 final class HistorySimulation {
     private static final int EPISODE_COUNT = Integer.getInteger("simulation.episodeCount", 2);
+    private static final List<Episode> EPISODES = Optional.ofNullable(System.getProperty("simulation.episodes"))
+            .map(names -> Stream.of(names.split(",")).map(Episode::valueOf).toList())
+            .orElse(List.of(Episode.values()));
     private static final String TOPIC = SimulatedGroup.TOPIC;
 
     /** What happens to the origin, to a site or to the group. */
@@ -63,7 +68,7 @@ final class HistorySimulation {
         double probability = mesh.drawElement(List.of(0.0, 0.1, 0.3));
         while (results.episodes.size() < EPISODE_COUNT) {
             faultProbability = probability;
-            Episode episode = mesh.drawElement(List.of(Episode.values()));
+            Episode episode = mesh.drawElement(EPISODES);
             results.episodes.add(episode);
             mesh.traceEvent("episode {}", episode);
             switch (episode) {
@@ -163,6 +168,10 @@ final class HistorySimulation {
                     advanceSeconds(random.nextInt(8));
                     group.restartConsumer(activeSite);
                     advanceSeconds(3);
+                    // Without a commit, the restart leaves no trace.
+                    while (!group.hasCommitted(activeSite)) {
+                        advanceSeconds(1);
+                    }
                     group.stopConsumer(activeSite, false);
                     checkOffsets();
                 }

@@ -3,8 +3,11 @@ package io.sitemirror.worker.position;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.worker.kafka.group.GroupRecord;
+import io.sitemirror.worker.position.query.FailoverReport;
 import io.sitemirror.worker.position.session.ShardId;
 import io.sitemirror.worker.testing.SimulatedLog;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -58,7 +61,51 @@ class LostStateTailTest extends CommitScenario {
         assertPositions(800, 800, 800);
     }
 
-    /** The twin of the history above: East's real rewind follows North's, so its version equals that of an override. */
+    @Test
+    void rewindAfterALostOverrideDoesNotHoldBackTheRunningGroup() {
+        configureGroups("max-overlap: 20s");
+        east.joinGroup(GROUP, List.of(ORIGIN));
+        long stateEndOffset = commitAndStore(east, 500);
+        commitWithoutLeaderEpoch(north, 20);
+        for (long offset = 510; offset <= 620; offset += 10) {
+            commitAndWait(east, offset);
+        }
+        commitAndWait(east, 300);
+
+        east.killWorkers();
+        getStateLog(east).truncate(stateEndOffset);
+        commitAndWait(east, 400);
+        restartWorkers(east);
+        commitAndWait(east, 410);
+
+        assertPositions(410, 410, 410);
+    }
+
+    /** Without its state, East cannot tell that its commits continue the rewind. A restored site's would not. */
+    @Test
+    void commitsThatMayLackARegainedRewindAreReportedAsRewound() {
+        long stateEndOffset = commitAndStore(east, 500);
+        commitWithoutLeaderEpoch(north, 520);
+        mesh.advanceSeconds(12);
+        east.joinGroup(GROUP, List.of(ORIGIN));
+        commitAndWait(east, 600);
+
+        east.killWorkers();
+        getStateLog(east).truncate(stateEndOffset);
+        commitAndWait(east, 700);
+        restartWorkers(east);
+        east.leaveGroup(GROUP);
+        mesh.advanceSeconds(10);
+
+        List<FailoverReport> reports = new ArrayList<>();
+        assertThat(new SimulatedCommands(mesh, reports::add).runFailover(harbor, GROUP, Duration.ofSeconds(10)))
+                .isFalse();
+        assertThat(reports.get(reports.size() - 1).groups().get(0).rewoundRecordCount())
+                .isEqualTo(100);
+        assertPositions(600, 600, 600);
+    }
+
+    /** The twin of a lost override: East's real rewind follows North's, so its version equals that of an override. */
     @Test
     void restoredSiteRegainsARewindThatResemblesAnOverride() {
         commitWithoutLeaderEpoch(north, 50);

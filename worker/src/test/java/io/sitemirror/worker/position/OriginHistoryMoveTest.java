@@ -129,6 +129,40 @@ class OriginHistoryMoveTest {
         assertThat(fetchIndex(east)).isEqualTo(120);
     }
 
+    /** The group has read only the replacement, whose leader epoch and offsets the tail has too. */
+    @Test
+    void deletedLostTailIsUnreadAlthoughTheGroupHasPassedItsOffsets() {
+        restoreReusesEpoch = true;
+        produceRecords(30);
+        commitAndBackUpNorth().run();
+        int endIndex = produceRecords(30);
+        runConsumer(north, BACKUP_END_INDEX + 15);
+        deleteRecordsBefore(harbor, endIndex - 5);
+
+        runConsumer(harbor, endIndex - 1);
+        runConsumer(harbor, endIndex);
+
+        assertThat(fetchIndex(east)).isEqualTo(BACKUP_END_INDEX);
+    }
+
+    /** The group has read only the tail, whose leader epoch and offsets the deleted records of the replacement have too. */
+    @ParameterizedTest
+    @ValueSource(strings = {"north", "harbor"})
+    void deletedReplacementIsUnreadAlthoughTheGroupHasPassedItsOffsets(String raisedSite) {
+        restoreReusesEpoch = true;
+        int tailEndIndex = produceRecords(40);
+        Runnable restore = commitAndBackUpNorth();
+        runConsumer(east, tailEndIndex);
+        restore.run();
+        int endIndex = produceRecords(15);
+        deleteRecordsBefore(mesh.getSite(raisedSite), endIndex - 5);
+
+        runConsumer(mesh.getSite(raisedSite), endIndex - 1);
+
+        assertThat(fetchIndex(east)).isEqualTo(tailEndIndex);
+        assertThat(fetchIndex(harbor)).isLessThanOrEqualTo(raisedSite.equals("north") ? tailEndIndex : endIndex);
+    }
+
     /** Index 45 of the replacement has the leader epoch and offset of index 25 of the tail. */
     @Test
     void otherSitesPassNoDeletionAtReusedCoordinates() {

@@ -64,19 +64,41 @@ class RaisedStartTest {
         assertThat(fetchIndex(third)).isEqualTo(60);
     }
 
+    /** A member that had read the deleted records, and not committed them, would leave the same log and commits. */
     @ParameterizedTest
-    @CsvSource({"north, harbor", "harbor, north"})
-    void deletionShortlyBeforeTheCommitOfAMemberHoldsNoSite(String source, String target) {
+    @CsvSource({"north, harbor, 40, 20", "harbor, north, 40, 20", "north, harbor, 30, 50", "harbor, north, 30, 50"})
+    void deletionBeforeTheCommitOfAMemberIsAGapUnlessItEndsAtThatCommit(
+            String source, String target, int nextIndex, int expectedIndex) {
         commitAndWait(source, 10);
         joinGroup(target);
         commitAndWait(target, 20);
         deleteRecordsWithoutWait(target, 30);
         mesh.advanceSeconds(6);
 
-        commitAndWait(target, 40);
+        commitAndWait(target, nextIndex);
+        commitAndWait(target, 50);
 
-        assertThat(fetchIndex(source)).isEqualTo(40);
-        assertThat(fetchIndex("east")).isEqualTo(40);
+        assertThat(fetchIndex(source)).isEqualTo(expectedIndex);
+        assertThat(fetchIndex("east")).isEqualTo(expectedIndex);
+    }
+
+    /** The deletion follows the last commit by {@code stopSeconds}, and the first commit of the new run follows it by 100 ms. */
+    @ParameterizedTest
+    @CsvSource({"north, 8, 35", "harbor, 8, 35", "harbor, 30, 35", "harbor, 8, 30"})
+    void otherSitesKeepTheRecordsThatWereDeletedWhileAnAssignedConsumerWasStopped(
+            String site, int stopSeconds, int nextIndex) {
+        commitAndWait(site, 5);
+        commitIndex(site, 10);
+        mesh.advanceSeconds(stopSeconds);
+        deleteRecordsWithoutWait(site, 30);
+        mesh.simulation.advanceTime(Duration.ofMillis(100));
+
+        if (nextIndex == 30) {
+            commitWithoutLeaderEpoch(site, nextIndex);
+        }
+        commitAndWait(site, 35);
+
+        assertThat(fetchIndex("east")).isEqualTo(10);
     }
 
     /** The consumer is stopped, or stalled as a member, and then resets to record 30. */
@@ -153,7 +175,6 @@ class RaisedStartTest {
         joinGroup("harbor");
         commitAndWait("harbor", 20);
         deleteRecordsWithoutWait("harbor", 30);
-        mesh.advanceSeconds(1);
 
         commitAndWait("harbor", 40);
 
@@ -238,6 +259,18 @@ class RaisedStartTest {
                 .findFirst()
                 .orElseThrow();
         assertThat(fetchIndex("north")).isEqualTo(nextIndex).isGreaterThan(30);
+    }
+
+    @Test
+    void restartAtTheLogStartAfterADeletionOfTheGroupHasItsGap() {
+        commitAndWait("harbor", 10);
+        CopyingSite harbor = mesh.getSite("harbor");
+        harbor.coordinator.commitOffset(GROUP, harbor.findLog(partition).partition, null);
+        deleteRecordsBefore("harbor", 30);
+
+        commitAndWait("harbor", 40);
+
+        assertThat(fetchIndex("north")).isEqualTo(10);
     }
 
     @Test

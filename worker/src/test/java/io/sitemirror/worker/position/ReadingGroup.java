@@ -41,6 +41,7 @@ final class ReadingGroup {
         final CopyingSite site;
         Cancellable timer = () -> {};
         boolean trial;
+        boolean committed;
         int pollCount;
 
         Consumer(CopyingSite site) {
@@ -66,6 +67,7 @@ final class ReadingGroup {
             cursors.forEach((log, cursor) -> {
                 if (isAvailable(site) && (cursor.changed || commitsIdlePartitions)) {
                     cursor.changed = false;
+                    committed = true;
                     mesh.traceEvent(
                             "{}: commit {} offset {}, epoch {}",
                             site,
@@ -146,6 +148,10 @@ final class ReadingGroup {
                         .filter(record -> record.offset() >= log.log.getStartOffset())
                         .forEach(record -> completedRecords.clear(NumberedLog.decodeIndex(record))));
         startConsumer(site);
+    }
+
+    boolean hasCommitted(CopyingSite site) {
+        return consumers.get(site).committed;
     }
 
     void stopConsumer(CopyingSite site, boolean crash) {

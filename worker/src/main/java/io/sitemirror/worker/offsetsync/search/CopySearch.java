@@ -74,6 +74,9 @@ public record CopySearch(
         return IntStream.range(1, gap.isLostTail() ? segments.size() : 0)
                 .filter(index ->
                         segments.get(index).start().topicId().equals(gap.end().topicId())
+                                && map.getSegmentEnd(index - 1)
+                                        .topicId()
+                                        .equals(gap.end().topicId())
                                 && segments.get(index).start().offset()
                                         == gap.end().offset()
                                 && segments.get(index).previousEnd().leaderEpoch()

@@ -7,6 +7,7 @@ import io.sitemirror.worker.offsetsync.OriginGap;
 import io.sitemirror.worker.offsetsync.map.OffsetRange;
 import io.sitemirror.worker.offsetsync.map.Segment;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.Uuid;
@@ -24,6 +25,9 @@ public final class GapSearch {
 
     /** The commit's position, unless that is known to be in a lost tail. */
     private final @Nullable OriginPosition unmarkedPosition;
+
+    /** By the last position in a lost tail, the first segment that has replaced it and can reuse its coordinates. */
+    private final Map<OriginPosition, Integer> replacementIndexes = new HashMap<>();
 
     private long firstOffset = NO_RECORD;
     private boolean pending;
@@ -57,8 +61,13 @@ public final class GapSearch {
         for (int index = 0; index < gaps.size(); index++) {
             OriginGap gap = gaps.get(index);
             if (gap.start().topicId().equals(gap.end().topicId())) {
-                gapSearch.searchGap(gap, readEnds, search.findReplacementIndex(gaps.subList(0, index + 1)));
+                int replacementIndex = search.findReplacementIndex(gaps.subList(0, index + 1));
+                gapSearch.searchGap(
+                        gap, gap.isRetentionLoss() ? gapSearch.omitAbsentTails(readEnds) : readEnds, replacementIndex);
                 readEnds.add(gap.start());
+                if (gap.isLostTail()) {
+                    gapSearch.replacementIndexes.merge(gap.start(), replacementIndex, Math::min);
+                }
             } else if (gap.end().offset() > 0 && !resumesFormerTopic(gap, gaps)) {
                 gapSearch.searchGap(
                         new OriginGap(getTopicStart(gap.end().topicId()), gap.end()),
@@ -152,6 +161,13 @@ public final class GapSearch {
                 .anyMatch(earlier -> earlier.start().equals(gap.end()));
     }
 
+    /** A copy that never got a lost tail has only its replacement at the same coordinates. */
+    private List<OriginPosition> omitAbsentTails(List<OriginPosition> readEnds) {
+        return readEnds.stream()
+                .filter(end -> replacementIndexes.getOrDefault(end, 0) < segments.size())
+                .toList();
+    }
+
     private @Nullable LocalPosition getResult(LocalPosition translation) {
         if (pending) {
             return null;
@@ -238,7 +254,9 @@ public final class GapSearch {
         Uuid topicId = segments.get(index).start().topicId();
         long offset = findUnreadRecord(getTopicStart(topicId), index);
         for (OriginPosition end : readEnds) {
-            if (end.topicId().equals(topicId) && !hasUnknownDivergence(end, search.findSegmentIndex(end))) {
+            if (end.topicId().equals(topicId)
+                    && index < replacementIndexes.getOrDefault(end, segments.size())
+                    && !hasUnknownDivergence(end, search.findSegmentIndex(end))) {
                 // A later history shares this segment's records only up to its points of divergence.
                 long sharedEndOffset = end.offset();
                 for (int laterIndex = search.findSegmentIndex(end); laterIndex > index; laterIndex--) {

@@ -32,7 +32,7 @@ public record HistoryMatch(int segmentIndex, OriginPosition readEnd, boolean ext
             if (!segment.start().topicId().equals(position.topicId())) {
                 continue;
             }
-            HistoryPosition end = map.identifyPosition(history, index, map.getSegmentEnd(index));
+            HistoryPosition end = identifyPosition(map, history, index, map.getSegmentEnd(index));
             long offset = history.findCommonEnd(position, end);
             if (end.historyId() == HistoryEntry.NO_ID
                     || (offset == bestOffset && offset > segment.start().offset())) {
@@ -100,6 +100,18 @@ public record HistoryMatch(int segmentIndex, OriginPosition readEnd, boolean ext
             }
         }
         return tails;
+    }
+
+    /** Adds the history ID to {@code position}, which follows a record of the segment {@code index}. */
+    public static HistoryPosition identifyPosition(
+            OffsetMap map, OriginHistory history, int index, OriginPosition position) {
+        HistoryPosition result = map.identifyPosition(history, index, position);
+        long segmentHeadId = map.segments().get(index).historyId();
+        // The map gets a new head only with its next sync, and the history has it before the records.
+        boolean continues = result.historyId() == HistoryEntry.NO_ID
+                && index == map.segments().size() - 1
+                && history.chain().stream().anyMatch(entry -> entry.id() == segmentHeadId);
+        return continues ? history.identifyPosition(history.getHeadId(), position) : result;
     }
 
     private static long findReadOffset(OriginHistory history, List<HistoryPosition> readEnds, HistoryPosition end) {

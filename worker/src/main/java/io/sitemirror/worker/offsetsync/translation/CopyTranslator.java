@@ -420,13 +420,7 @@ final class CopyTranslator extends PartitionTranslator implements TailProbe.List
         if (index < 0) {
             return HistoryPosition.of(position, HistoryEntry.NO_ID);
         }
-        HistoryPosition result = map.identifyPosition(history, index, position);
-        long segmentHeadId = map.segments().get(index).historyId();
-        // The map gets a new head only with its next sync, and the history has it before the records.
-        boolean continues = result.historyId() == HistoryEntry.NO_ID
-                && index == map.segments().size() - 1
-                && history.chain().stream().anyMatch(entry -> entry.id() == segmentHeadId);
-        return continues ? history.identifyPosition(history.getHeadId(), position) : result;
+        return HistoryMatch.identifyPosition(map, history, index, position);
     }
 
     @Override

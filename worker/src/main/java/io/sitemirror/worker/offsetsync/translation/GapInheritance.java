@@ -84,7 +84,7 @@ final class GapInheritance {
 
     private List<OriginGap> findGaps() {
         for (ConvertedCommit commit : previous) {
-            getGaps(commit).forEach(gap -> addGap(commit, gap));
+            getGaps(commit.shortenTailsToLosses()).forEach(gap -> addGap(commit, gap));
             addReadEnd(commit.position());
         }
         // A gap's start marks all before it as read, except the gaps that precede it in the list.
@@ -105,7 +105,7 @@ final class GapInheritance {
         } else if (gap.isRetentionLoss()) {
             addLoss(gap);
         } else {
-            internalGaps.merge(gap.end(), endAtUnreadLoss(commit, gap), BinaryOperator.maxBy(START_ORDER));
+            internalGaps.merge(gap.end(), gap, BinaryOperator.maxBy(START_ORDER));
         }
     }
 
@@ -117,23 +117,9 @@ final class GapInheritance {
                 getTopicStart(gap.end().topicId()));
     }
 
-    /** Returns {@code tail} up to its first record that the group has read at no site. The origin has other records there. */
-    private OriginGap endAtUnreadLoss(ConvertedCommit commit, OriginGap tail) {
-        for (OriginGap loss : getGaps(commit)) {
-            OriginGap unread = tail.equals(commit.findLostTail(loss))
-                    ? ConvertedCommit.findUnreadPart(loss, tail, previous)
-                    : null;
-            if (unread != null && unread.end().offset() > tail.end().offset()) {
-                return new OriginGap(
-                        unread.start().offset() < tail.end().offset() ? tail.end() : unread.start(), tail.end());
-            }
-        }
-        return tail;
-    }
-
     /** Adds the part of {@code loss} that the group has read at no site, and cannot read here. */
     private void addLoss(OriginGap loss) {
-        OriginGap unread = ConvertedCommit.findUnreadPart(loss, null, previous);
+        OriginGap unread = ConvertedCommit.findUnreadPart(loss, previous);
         if (unread == null) {
             return;
         }

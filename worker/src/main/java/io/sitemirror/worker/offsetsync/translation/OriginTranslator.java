@@ -195,13 +195,14 @@ final class OriginTranslator extends PartitionTranslator {
         for (OriginGap gap : gaps) {
             if (gap.isRetentionLoss()
                     && gap.end().topicId().equals(getPartition().topicId())
-                    && gap.end().offset() > log.getStartOffset()) {
+                    && gap.end().offset() > Math.max(readEndOffset, log.getStartOffset())) {
                 LocalPosition gapStart = translatePosition(gap.start());
                 if (gapStart == null) {
                     return null;
                 }
-                if (gapStart.offset() < result.offset()) {
-                    result = log.createPosition(gapStart.offset(), Kind.BEFORE_GAP);
+                long unreadOffset = Math.max(readEndOffset, gapStart.offset());
+                if (unreadOffset < result.offset()) {
+                    result = log.createPosition(unreadOffset, Kind.BEFORE_GAP);
                 }
             }
         }

@@ -23,7 +23,7 @@ public record Checkpoint(Version version, Progress progress, String metadata, lo
             .thenComparing(checkpoint -> checkpoint.version.fallback())
             .thenComparing(checkpoint -> checkpoint.version.seed())
             .thenComparing(checkpoint -> checkpoint.version.deletion())
-            .thenComparing(checkpoint -> checkpoint.version.overrideBase() != null)
+            .thenComparing(checkpoint -> checkpoint.version.baseRewinds() != null)
             .thenComparing(checkpoint -> checkpoint.version.conflictSites().toString());
 
     private static final Comparator<Checkpoint> LIST_ORDER = Comparator.comparing(Checkpoint::getSite)

@@ -57,16 +57,6 @@ final class CheckpointRules {
         }
     }
 
-    static void observeLogStart(GroupUpdate update, Position position, GroupEvent.LogStartObserved observed) {
-        // A running consumer may have read the deleted records, and be about to commit.
-        boolean running = update.isSubscribed(position)
-                || CommitRules.hasRecentCommit(position.lastCommitTimeMs, update.settings, observed.timeMs());
-        long unreadAfterMs = observed.timeMs() + (running ? update.settings.activityTimeoutMs() : 0);
-        position.deletedRange = position.offset < observed.logStartOffset()
-                ? new Position.DeletedRange(observed.logStartOffset(), unreadAfterMs)
-                : null;
-    }
-
     /** Merges {@code checkpoint}, one of this site, with a revision that lets it replace the previous one of its lineage. */
     static void putCheckpoint(GroupUpdate update, Position position, Checkpoint checkpoint) {
         Checkpoint previous = position.findCheckpoint(update.site, checkpoint.getLineage());

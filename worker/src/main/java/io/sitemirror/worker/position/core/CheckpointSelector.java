@@ -48,7 +48,7 @@ final class CheckpointSelector {
         candidates = new ArrayList<>(position.listCheckpoints(versions));
         Checkpoint converted = position.findConvertedCheckpoint(site);
         // The commit of a group that has moved away is raised to the log start like a translation.
-        boolean raised = position.deletedRange != null
+        boolean raised = position.deletedEndOffset > 0
                 && group.local.movedAway
                 && converted != null
                 && candidates.stream().anyMatch(other -> !other.equals(converted) && hasPassed(other, converted));
@@ -266,8 +266,8 @@ final class CheckpointSelector {
     }
 
     private @Nullable Translation translateCheckpoint(Checkpoint checkpoint, Lineage lineage) {
-        Progress progress = findUnreadProgress(checkpoint);
-        LocalPosition local = findLocalPosition(checkpoint, progress);
+        Progress progress = checkpoint.progress();
+        LocalPosition local = findLocalPosition(checkpoint);
         if (local == null) {
             return null;
         }
@@ -288,27 +288,36 @@ final class CheckpointSelector {
                 local, checkpoint, lineage, unclamped, !checkpoint.version().seed() && !firstFallback);
     }
 
-    private @Nullable LocalPosition findLocalPosition(Checkpoint checkpoint, Progress progress) {
+    /** The committing site may never have had records that the group has read at another, so the commits take turns to pass them. */
+    private @Nullable LocalPosition findLocalPosition(Checkpoint checkpoint) {
         Long groupOffset = findGroupOffset(checkpoint);
-        if (groupOffset == null) {
-            return null;
-        }
-        LocalPosition local = log.toLocal(progress, groupOffset, 0);
-        if (local == null || local.kind() != LocalPosition.Kind.BEFORE_GAP || progress.gaps() == null || isOrigin()) {
-            return local;
-        }
-        // The committing site may never have had the records that the group has read at another.
-        long readEndOffset = local.offset();
-        for (Checkpoint other : listOtherCommits(checkpoint)) {
-            LocalPosition readEnd = selection.takesFurthest() && versions.contains(other.version())
-                    ? log.toLocal(findUnreadProgress(other), groupOffset, 0)
-                    : local;
-            if (readEnd == null) {
-                return null;
+        LocalPosition local = groupOffset == null ? null : translateAfter(checkpoint, groupOffset, 0);
+        long readEndOffset = 0;
+        while (groupOffset != null
+                && local != null
+                && local.kind() == LocalPosition.Kind.BEFORE_GAP
+                && selection.takesFurthest()) {
+            long startOffset = Math.max(readEndOffset, local.offset());
+            readEndOffset = startOffset;
+            for (Checkpoint other : listOtherCommits(checkpoint)) {
+                LocalPosition readEnd = translateAfter(other, groupOffset, readEndOffset);
+                if (readEnd == null) {
+                    return null;
+                }
+                readEndOffset = Math.max(readEndOffset, readEnd.offset());
             }
-            readEndOffset = Math.max(readEndOffset, readEnd.offset());
+            if (readEndOffset == startOffset) {
+                break;
+            }
+            local = translateAfter(checkpoint, groupOffset, readEndOffset);
         }
-        return readEndOffset == local.offset() ? local : log.toLocal(progress, groupOffset, readEndOffset);
+        return local;
+    }
+
+    /** The gaps of this site's checkpoint cover no record that the log had when the group passed it. */
+    private @Nullable LocalPosition translateAfter(Checkpoint checkpoint, long groupOffset, long readEndOffset) {
+        long lastCommitOffset = checkpoint.getSite().equals(site) ? position.lastCommitOffset : 0;
+        return log.toLocal(checkpoint.progress(), groupOffset, Math.max(readEndOffset, lastCommitOffset));
     }
 
     /**
@@ -342,23 +351,9 @@ final class CheckpointSelector {
                 : Long.valueOf(Math.min(reachedOffset, Math.max(tailStart.offset(), position.lastCommitOffset)));
     }
 
-    /** A copy's loss is in all of its later commits, even if the group has read those records at another site. */
-    private Progress findUnreadProgress(Checkpoint checkpoint) {
-        Progress progress = checkpoint.progress();
-        if (progress.listGaps().isEmpty() || selection.isIndependent()) {
-            return progress;
-        }
-        List<Progress> others = listOtherCommits(checkpoint).stream()
-                .map(Checkpoint::progress)
-                .filter(this::isInLocalHistory)
-                .toList();
-        // The origin has only the replacement of a lost tail.
-        return progress.unite(others, /* mayHoldLostTail= */ !isOrigin());
-    }
-
     /** Returns the commits of the other sites that have the same rewinds as {@code checkpoint}. */
     private List<Checkpoint> listOtherCommits(Checkpoint checkpoint) {
-        return position.checkpoints.stream()
+        return position.listCheckpoints(versions).stream()
                 .filter(other -> !other.getSite().equals(checkpoint.getSite())
                         && !other.version().seed()
                         && !other.version().isDeleted()
@@ -366,12 +361,6 @@ final class CheckpointSelector {
                                 .rewinds()
                                 .equals(checkpoint.getLineage().rewinds()))
                 .toList();
-    }
-
-    /** A position in a lost tail has not read the records that replaced it, whatever its offset. */
-    private boolean isInLocalHistory(Progress progress) {
-        LocalPosition local = log.toLocal(progress.position());
-        return local != null && local.kind() != LocalPosition.Kind.DIVERGED;
     }
 
     /** Returns the origin offset below which record filters may drop the records that the copy has yet to get. */

@@ -51,7 +51,19 @@ final class CommitRules {
         boolean resetsTranslation =
                 position.hasTranslation() && update.group.facts.traits().contains(GroupFacts.Trait.SUBSCRIBES);
         boolean foreign = isForeign(position, commit);
+        if (offset == position.deletedEndOffset && (commit.leaderEpoch() >= 0 || commit.transactional())) {
+            // The application has deleted exactly the records that it has read.
+            position.deletedEndOffset = 0;
+        }
         if (changed) {
+            if (!position.hasOwnCommit()
+                    || mayFollowRestart(
+                            update.isSubscribed(position),
+                            position.recordTimestampMs,
+                            commit.timestampMs(),
+                            update.settings)) {
+                position.setFlag(Flag.RESTARTED, true);
+            }
             PendingCommit.Kind kind = current && (position.hasOffset() || position.hasFlag(Flag.UNVERIFIED))
                     ? classifyChange(
                             update, position, commit, offset, resemblesReset && (!repeated || resetsTranslation))
@@ -93,6 +105,12 @@ final class CommitRules {
         return !subscribed || previousTimestampMs / intervalMs != timestampMs / intervalMs;
     }
 
+    /** Only a pause between its commits shows that a consumer without a membership has stopped. */
+    static boolean mayFollowRestart(
+            boolean subscribed, long previousTimestampMs, long timestampMs, GroupSettings settings) {
+        return !subscribed && !hasRecentCommit(previousTimestampMs, settings, timestampMs);
+    }
+
     /** Returns whether a consumer has committed the position within the activity timeout before {@code timeMs}. */
     static boolean hasRecentCommit(long lastCommitTimeMs, GroupSettings settings, long timeMs) {
         return lastCommitTimeMs != 0 && Math.abs(timeMs - lastCommitTimeMs) < settings.activityTimeoutMs();
@@ -112,7 +130,7 @@ final class CommitRules {
         }
         position.pendingCommit = commit;
         position.lineage = lineage;
-        position.plannedLineage = null;
+        position.clearPlannedLineage();
         position.awaitedCheckpoint = null;
         position.clearFlags(Flag.CONVERTED, Flag.REPLAY_CHECKED, Flag.SEED_SPECULATIVE);
     }
@@ -278,15 +296,32 @@ final class CommitRules {
         }
         if (kind != PendingCommit.Kind.ADVANCE) {
             lineage = lineage.addRewind(site, position.joinLineages(), timestampMs);
-        } else if (!selection.isIndependent() && position.hasOwnCommit()) {
+            // An offset that reflects this rewind follows its commit in the log.
+            return Version.of(site, lineage)
+                    .withConflict(conflictSites)
+                    .withBaseRewinds(VersionVector.EMPTY.raiseCounter(
+                            site, lineage.rewinds().getCounter(site)));
+        }
+        if (!selection.isIndependent() && position.hasOwnCommit()) {
             Version timedOut = OverlapRules.checkOverlap(update, position, selection, commit);
             if (timedOut != null) {
                 return timedOut;
             }
         }
-        return Version.of(site, lineage)
+        return Version.of(site, separateLineage(update, position, lineage, timestampMs))
                 .withConflict(conflictSites)
-                .withOverrideBase(OverlapRules.findOverrideBase(update, position, lineage));
+                .withBaseRewinds(OverlapRules.findBaseRewinds(update, position, lineage));
+    }
+
+    /**
+     * Adds a start to {@code lineage} if it lacks a rewind of a checkpoint that this site has lost and regained. That checkpoint
+     * still supersedes the commit, but no longer replaces it, so that all sites can report what the rewind repeats.
+     */
+    static Lineage separateLineage(GroupUpdate update, Position position, Lineage lineage, long timestampMs) {
+        boolean replaced = position.listCheckpoints(update.site).stream()
+                .map(Checkpoint::getLineage)
+                .anyMatch(own -> own.includes(lineage) && lineage.lacksRewind(own));
+        return replaced ? lineage.addStart(update.site, timestampMs) : lineage;
     }
 
     private static void addCommit(

@@ -226,12 +226,10 @@ public final class ConversionPlanner {
             return null;
         }
         long logStartOffset = log.watchLogStart(position.offset);
-        Position.DeletedRange known = position.deletedRange;
-        boolean unchanged =
-                known == null ? position.offset >= logStartOffset : position.offset < known.logStartOffset();
-        return unchanged
-                ? null
-                : new GroupEvent.LogStartObserved(position.partition, logStartOffset, log.getCurrentTimeMs());
+        boolean unchanged = position.deletedEndOffset == 0
+                ? position.offset >= logStartOffset
+                : position.offset < position.deletedEndOffset;
+        return unchanged ? null : new GroupEvent.LogStartObserved(position.partition, logStartOffset);
     }
 
     private @Nullable GroupEvent findCorrection() {

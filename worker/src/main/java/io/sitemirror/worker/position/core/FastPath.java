@@ -108,9 +108,13 @@ public final class FastPath {
         boolean advance = commit.offset > offset
                 && (originOffset == LOOKUP_PENDING || originOffset > table.getOriginOffset(index, slot));
         boolean resemblesReset = commit.leaderEpoch < 0 && !commit.transactional && !subscribed;
+        long previousTimestampMs = table.getValue(index, PositionTable.RECORD_TIMESTAMP);
         if (!(repeated || advance)
+                || (advance
+                        && CommitRules.mayFollowRestart(
+                                subscribed, previousTimestampMs, commit.timestampMs, group.settings))
                 || (resemblesReset
-                        ? advance && !continuesRunWithoutEpochs(group, index, commit)
+                        ? advance && table.getResetCount(index) != CommitRules.MAX_RESET_COUNT
                         : table.getResetCount(index) != 0)) {
             return false;
         }
@@ -119,10 +123,7 @@ public final class FastPath {
             changes |= applyAdvance(group, index, commit, originOffset);
             table.setMetadataHash(index, metadataHash);
         } else if (!CommitRules.isRepetitionStored(
-                subscribed,
-                table.getValue(index, PositionTable.RECORD_TIMESTAMP),
-                commit.timestampMs,
-                group.settings)) {
+                subscribed, previousTimestampMs, commit.timestampMs, group.settings)) {
             changes = 0;
         }
         setRecord(table, index, commit.offset, commit.recordOffset, commit.timestampMs);
@@ -300,15 +301,6 @@ public final class FastPath {
                         commit.timestampMs,
                         commit.transactional));
         return GroupListener.CONVERT;
-    }
-
-    /** Returns whether {@code commit} is certainly that of a consumer which commits no leader epochs, and no reset. */
-    private static boolean continuesRunWithoutEpochs(Group group, int index, Commit commit) {
-        PositionTable table = group.table;
-        long previousTimestampMs = table.getValue(index, PositionTable.RECORD_TIMESTAMP);
-        return table.getResetCount(index) == CommitRules.MAX_RESET_COUNT
-                && (table.countCheckpoints(index) == 1
-                        || CommitRules.hasRecentCommit(previousTimestampMs, group.settings, commit.timestampMs));
     }
 
     private static boolean hasLeadingTranslation(Group group, int index) {

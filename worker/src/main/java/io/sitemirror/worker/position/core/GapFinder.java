@@ -6,6 +6,8 @@ import io.sitemirror.worker.offsetsync.LocalPosition;
 import io.sitemirror.worker.offsetsync.OriginGap;
 import io.sitemirror.worker.position.core.Position.Flag;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import org.apache.kafka.common.Uuid;
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class GapFinder {
     private static final long PENDING = -1;
+    private static final Comparator<OriginPosition> OFFSET_ORDER = Comparator.comparingLong(OriginPosition::offset);
 
     private final Group group;
     private final Position position;
@@ -41,18 +44,15 @@ final class GapFinder {
     Progress convertOffset(long offset) {
         String site = group.settings.site();
         Checkpoint own = position.listCheckpoints(site).stream().findFirst().orElse(null);
-        List<Checkpoint> previous = current.stream()
-                .filter(checkpoint -> !checkpoint.version().seed())
-                .map(this::markLostTail)
-                .toList();
-        Progress converted = log.convertCommit(
-                offset,
-                commit.leaderEpoch(),
-                commit.timestampMs(),
-                own == null ? OriginPosition.UNKNOWN_EPOCH : own.progress().staleEpoch(),
-                previous.isEmpty()
-                        ? listFormerTopicStarts()
-                        : previous.stream().map(Checkpoint::progress).toList());
+        List<Checkpoint> commits =
+                Selection.filter(current, checkpoint -> !checkpoint.version().seed());
+        Progress first = convertAfter(commits, offset, own);
+        if (first == null) {
+            return null;
+        }
+        List<Checkpoint> previous =
+                commits.stream().map(other -> moveToHistory(other, first)).toList();
+        Progress converted = previous.equals(commits) ? first : convertAfter(previous, offset, own);
         if (converted == null) {
             return null;
         }
@@ -62,12 +62,16 @@ final class GapFinder {
                 return null;
             }
         }
-        if (previous.isEmpty() || (isForwardReset(converted, previous) && offset > log.findLogStart())) {
+        if (previous.isEmpty()) {
             return converted;
         }
-        previous = previous.stream()
-                .map(checkpoint -> leaveLostTail(checkpoint, converted))
-                .toList();
+        if (isForwardReset(converted, previous)) {
+            // An idle consumer without a membership that has started at the log start commits like a reset.
+            long logStartOffset = log.findLogStartAfterCommit();
+            if (offset > logStartOffset) {
+                return logStartOffset < 0 ? null : converted;
+            }
+        }
         // Between two local commits, a consumer may have read the deleted records.
         boolean continuesOwn = own != null
                 && previous.contains(own)
@@ -78,43 +82,90 @@ final class GapFinder {
         List<OriginPosition> starts =
                 findStarts(previous, reached, own != null && continuesOwn ? own.progress() : null);
         Progress result = addGapsAfterStarts(previous, reached, offset, starts);
-        return result == null ? null : result.withOffset(converted.position().offset());
+        result = result == null ? null : result.withOffset(converted.position().offset());
+        return result == null || topic.originSite().equals(site) ? result : shortenDeletedTails(result, previous);
     }
 
-    /** A copy marks its own commits in a lost tail. At the origin only the history IDs show that a commit is in one. */
-    private Checkpoint markLostTail(Checkpoint checkpoint) {
-        Progress progress = checkpoint.progress();
-        OriginGap tail = topic.originSite().equals(group.settings.site())
-                ? new OriginGap(progress.position(), log.findRetainedEnd(progress))
-                : null;
-        return tail == null || !tail.isLostTail()
-                ? checkpoint
-                : checkpoint.withProgress(progress.withGaps(progress.listGaps()).markLostTail(List.of(tail)));
-    }
     /**
-     * Moves a checkpoint in a lost tail to the point of divergence, and forgets what it has read of such a tail, unless the
-     * leader epochs and gaps of {@code converted} tell the tail from its replacement.
+     * A copy's gaps show how much of each lost tail it once had. Ends those at the first record that it has deleted, and that
+     * none of {@code previous} has read. Returns null while a lookup is pending.
      */
-    private Checkpoint leaveLostTail(Checkpoint checkpoint, Progress converted) {
+    private @Nullable Progress shortenDeletedTails(Progress progress, List<Checkpoint> previous) {
+        List<OriginGap> gaps = new ArrayList<>(progress.listGaps());
+        for (int index = 0; index < gaps.size(); index++) {
+            OriginGap tail = gaps.get(index);
+            if (!tail.isLostTail() || tail.start().equals(progress.position())) {
+                continue;
+            }
+            OriginPosition readEnd = previous.stream()
+                    .map(other -> other.progress().toCommit().findTailReadEnd(tail))
+                    .filter(Objects::nonNull)
+                    .max(OFFSET_ORDER)
+                    .orElse(tail.end());
+            if (readEnd.offset() < tail.start().offset()
+                    || readEnd.leaderEpoch() < tail.start().leaderEpoch()) {
+                LocalPosition local = log.toLocal(readEnd);
+                if (local == null) {
+                    return null;
+                }
+                if (isRaised(local, progress)) {
+                    // The start of a gap marks the records before it as read for all later ones.
+                    gaps.remove(index);
+                    OriginGap shortened = new OriginGap(readEnd, tail.end());
+                    gaps.add(
+                            (int) gaps.stream()
+                                    .limit(index)
+                                    .takeWhile(gap -> !gap.isRetentionLoss() || !gap.startsAfter(shortened))
+                                    .count(),
+                            shortened);
+                }
+            }
+        }
+        return progress.gaps() == null ? progress : progress.withGaps(List.copyOf(gaps));
+    }
+
+    private @Nullable Progress convertAfter(List<Checkpoint> previous, long offset, @Nullable Checkpoint own) {
+        return log.convertCommit(
+                offset,
+                commit.leaderEpoch(),
+                commit.timestampMs(),
+                own == null ? OriginPosition.UNKNOWN_EPOCH : own.progress().staleEpoch(),
+                previous.isEmpty()
+                        ? listFormerTopicStarts()
+                        : previous.stream().map(Checkpoint::progress).toList());
+    }
+
+    /** Returns {@code checkpoint} in the history of {@code converted}, so that their offsets name the same records. */
+    private Checkpoint moveToHistory(Checkpoint checkpoint, Progress converted) {
         Progress progress = checkpoint.progress();
-        if (!log.findRetainedEnd(converted).equals(converted.position())) {
+        OriginPosition readEnd =
+                converted.toCommit().findReadEnd(progress.position().topicId());
+        if (readEnd == null) {
             return checkpoint;
         }
-        int leaderEpoch = converted.position().leaderEpoch();
-        OriginPosition retainedEnd = log.findRetainedEnd(progress);
-        boolean leaves = retainedEnd.offset() < progress.position().offset()
-                && (leaderEpoch <= progress.position().leaderEpoch() || !converted.followsLostTail());
-        List<OriginGap> gaps = Selection.filter(
-                progress.listGaps(),
-                gap -> !gap.isLostTail()
-                        || !(leaves
-                                || (leaderEpoch <= gap.start().leaderEpoch()
-                                        && gap.start()
-                                                .topicId()
-                                                .equals(converted.position().topicId()))));
-        return checkpoint.withProgress((leaves ? progress.withPosition(retainedEnd) : progress)
-                .withGaps(progress.gaps() == null ? null : gaps));
+        Progress target = readEnd.equals(converted.position()) ? converted : Progress.of(readEnd);
+        List<OriginPosition> sharedEnds = new ArrayList<>(List.of(log.findSharedEnd(progress, target)));
+        if (!target.isInLostTail() && log.findRetainedEnd(target).equals(readEnd)) {
+            sharedEnds.add(log.findRetainedEnd(progress));
+            // Without history IDs, only its own copy knows that a position is in a lost tail.
+            if (!readEnd.equals(progress.position()) || target.followsLostTail()) {
+                sharedEnds.add(Objects.requireNonNullElse(progress.findDivergence(), progress.position()));
+            }
+        }
+        OriginPosition sharedEnd = Collections.min(sharedEnds, OFFSET_ORDER);
+        return sharedEnd.offset() < progress.position().offset()
+                ? checkpoint.withProgress(progress.toLostTail(sharedEnd, target.historyId()))
+                : checkpoint;
     }
+
+    /** A position that a lost tail precedes or reuses can translate to the log start as if no record were missing. */
+    private boolean isRaised(LocalPosition local, Progress converted) {
+        return local.kind() == LocalPosition.Kind.RAISED
+                || (local.offset() > 0
+                        && local.offset() == log.findLogStart()
+                        && converted.listGaps().stream().anyMatch(OriginGap::isLostTail));
+    }
+
     /** A group without a commit has not read the former incarnations of an origin topic that is younger than the group. */
     private List<Progress> listFormerTopicStarts() {
         boolean younger = position.hasFlag(Flag.TOPIC_REPLACED)
@@ -150,11 +201,9 @@ final class GapFinder {
         return local.kind() == LocalPosition.Kind.RAISED ? seeds : List.of();
     }
 
+    /** The consumer may have read the deleted records and not yet committed them, but nothing shows that. */
     private boolean passesUnreadDeletion(long offset) {
-        Position.DeletedRange range = position.deletedRange;
-        // The departure of the members resets the time of their last commit.
-        long commitTimeMs = position.lastCommitTimeMs == 0 ? commit.timestampMs() : position.lastCommitTimeMs;
-        return range != null && offset >= range.logStartOffset() && commitTimeMs >= range.unreadAfterMs();
+        return position.deletedEndOffset > 0 && offset >= position.deletedEndOffset;
     }
 
     /** Such a reset passes the unread records on purpose. The first commit of a consumer without leader epochs equals one. */
@@ -187,7 +236,12 @@ final class GapFinder {
         }
         // An application such as Kafka Streams deletes the records below each commit directly after it.
         long firstOffset = position.earlierCommit == null ? offset : position.earlierCommit.offset();
-        return logStartOffset < firstOffset || position.hasFlag(Flag.RAISED) || passesUnreadDeletion(offset)
+        boolean consumedNothing = commit.leaderEpoch() < 0
+                && !commit.transactional()
+                && group.facts.traits().contains(GroupFacts.Trait.COMMITS_EPOCHS);
+        return logStartOffset < firstOffset + (consumedNothing ? 1 : 0)
+                        || position.hasFlag(Flag.RAISED)
+                        || passesUnreadDeletion(offset)
                 ? result
                 : inherited;
     }
@@ -195,33 +249,29 @@ final class GapFinder {
     /** Returns {@code converted} with the losses of {@code previous} and those after {@code starts}, or null during a lookup. */
     private @Nullable Progress addGaps(
             List<Checkpoint> previous, Progress converted, long offset, List<OriginPosition> starts) {
-        List<Progress> read = previous.stream().map(Checkpoint::progress).toList();
+        List<ConvertedCommit> read =
+                previous.stream().map(other -> other.progress().toCommit()).toList();
         List<OriginGap> candidates = new ArrayList<>();
-        read.forEach(progress -> candidates.addAll(progress.listGaps()));
+        previous.forEach(other -> candidates.addAll(other.progress().listGaps()));
         for (OriginPosition start : starts) {
             long endOffset = findRaisedOriginOffset(start, converted, offset);
             if (endOffset == PENDING) {
                 return null;
             }
-            candidates.add(Progress.createLoss(start, endOffset));
+            candidates.add(OriginGap.createLoss(enterReplacement(start, converted), endOffset));
         }
         Progress result = converted;
         for (OriginGap candidate : candidates) {
-            OriginGap loss = converted.findUnreadLoss(candidate, read);
+            OriginGap loss = ConvertedCommit.findUnreadPart(candidate, read);
             if (loss != null
                     && result.addLoss(loss).listGaps().size()
                             > result.listGaps().size()) {
-                LocalPosition start = log.toLocal(loss.start());
-                if (start == null) {
+                long deletedEndOffset = findRaisedOriginOffset(loss.start(), converted, offset);
+                if (deletedEndOffset == PENDING) {
                     return null;
                 }
-                long deletedEndOffset = start.kind() == LocalPosition.Kind.RAISED
-                        ? Long.MAX_VALUE
-                        : log.findDeletedAdoptedEnd(loss.start());
-                if (deletedEndOffset > loss.start().offset()) {
-                    result = result.addLoss(Progress.createLoss(
-                            loss.start(), Math.min(loss.end().offset(), deletedEndOffset)));
-                }
+                result = result.addLoss(
+                        OriginGap.createLoss(loss.start(), Math.min(loss.end().offset(), deletedEndOffset)));
             }
         }
         return result.equals(converted) ? converted : result.mergeOldestLosses();
@@ -229,38 +279,20 @@ final class GapFinder {
 
     /**
      * Returns the positions from which the consumer may have started, if it does not continue {@code own}. One in a former
-     * incarnation is followed by the start of each later one, and one in a lost tail by that of its replacement.
+     * incarnation is followed by the start of each later one.
      */
     private List<OriginPosition> findStarts(List<Checkpoint> previous, Progress converted, @Nullable Progress own) {
         List<OriginPosition> starts = new ArrayList<>();
         previous.stream().filter(checkpoint -> isStartOfRun(checkpoint, own)).forEach(checkpoint -> {
             checkpoint.progress().listGaps().stream()
-                    .filter(gap -> gap.isLostTail()
-                            || !gap.start().topicId().equals(gap.end().topicId()))
+                    .filter(gap -> !gap.start().topicId().equals(gap.end().topicId()))
                     .forEach(gap -> starts.add(gap.start()));
             starts.add(checkpoint.progress().position());
         });
         for (OriginGap gap : converted.listGaps()) {
             Uuid formerId = gap.start().topicId();
-            int tailEpoch = gap.start().leaderEpoch();
             if (!formerId.equals(gap.end().topicId())
                     && starts.stream().anyMatch(start -> start.topicId().equals(formerId))) {
-                starts.add(gap.end());
-            } else if (gap.isLostTail()
-                    && converted.position().leaderEpoch() > tailEpoch
-                    && starts.stream()
-                            .anyMatch(start -> start.topicId().equals(formerId) && start.leaderEpoch() <= tailEpoch)) {
-                // The later epoch tells the start of the replacement from that of the tail.
-                starts.add(new OriginPosition(formerId, tailEpoch + 1, gap.end().offset()));
-            }
-        }
-        for (OriginGap gap : starts.isEmpty() ? List.<OriginGap>of() : converted.listGaps()) {
-            // A commit at the origin can follow a tail of which it has no gap.
-            if (gap.isLostTail()
-                    && own == null
-                    && previous.stream()
-                            .flatMap(checkpoint -> checkpoint.progress().listGaps().stream())
-                            .noneMatch(other -> other.end().equals(gap.end()))) {
                 starts.add(gap.end());
             }
         }
@@ -269,6 +301,15 @@ final class GapFinder {
                         .offset()
                 <= start.offset());
         return starts;
+    }
+
+    /** At a point of divergence, the leader epoch of the next record tells a loss in the replacement from one in the tail. */
+    private OriginPosition enterReplacement(OriginPosition start, Progress converted) {
+        boolean diverges = start.topicId().equals(converted.position().topicId())
+                && converted.listGaps().stream()
+                        .anyMatch(gap -> gap.isLostTail() && gap.end().offset() == start.offset());
+        int leaderEpoch = diverges ? log.findRecordEpoch(converted, start.offset()) : start.leaderEpoch();
+        return new OriginPosition(start.topicId(), Math.max(leaderEpoch, start.leaderEpoch()), start.offset());
     }
 
     private boolean isStartOfRun(Checkpoint checkpoint, @Nullable Progress own) {
@@ -286,18 +327,31 @@ final class GapFinder {
     /** Returns the origin offset at which the local log continues from {@code start}, or {@link #PENDING}. */
     private long findRaisedOriginOffset(OriginPosition start, Progress converted, long committedOffset) {
         LocalPosition local = log.toLocal(start);
-        if (local == null || local.kind() != LocalPosition.Kind.RAISED) {
+        if (local == null || !isRaised(local, converted)) {
             return local == null ? PENDING : Math.max(start.offset(), log.findDeletedAdoptedEnd(start));
         }
         // The offset map may lack the deleted record before the log start, but the first retained one has its header.
         OriginPosition before = log.toOrigin(local.offset());
-        OriginPosition after = log.toOrigin(Math.min(committedOffset, local.offset() + 1));
-        if (before == null || after == null) {
+        Progress first = log.convertCommit(
+                Math.min(committedOffset, local.offset() + 1),
+                OriginPosition.UNKNOWN_EPOCH,
+                0,
+                OriginPosition.UNKNOWN_EPOCH,
+                List.of());
+        if (before == null || first == null) {
             return PENDING;
         }
+        OriginPosition after = first.position();
         if (!after.topicId().equals(start.topicId())) {
             return Objects.requireNonNull(converted.toCommit().findReadEnd(start.topicId()))
                     .offset();
+        }
+        OriginPosition divergence = first.findDivergence();
+        if (divergence != null
+                && converted.followsLostTail()
+                && converted.position().topicId().equals(start.topicId())) {
+            // The log starts in a lost tail, and has all of its replacement.
+            return divergence.offset();
         }
         long minOffset = before.topicId().equals(start.topicId()) ? before.offset() : 0;
         return Math.min(after.offset(), Math.max(minOffset, after.offset() - 1));

@@ -130,10 +130,10 @@ public sealed interface GroupEvent {
             implements PositionEvent {}
 
     /** The local log start is {@code logStartOffset}. */
-    record LogStartObserved(TopicPartition partition, long logStartOffset, long timeMs) implements PositionEvent {}
+    record LogStartObserved(TopicPartition partition, long logStartOffset) implements PositionEvent {}
 
-    /** The next translation has {@code lineage}. No earlier translation of the position may be in flight. */
-    record LineagePlanned(TopicPartition partition, Lineage lineage) implements PositionEvent {}
+    /** The next translation has {@code lineage}. If it {@code lowers} the offset, one that does not is an earlier one. */
+    record LineagePlanned(TopicPartition partition, Lineage lineage, boolean lowers) implements PositionEvent {}
 
     /** The translation of {@code checkpoint} waits for a lookup, or none does if it is null. */
     record LookupStarted(TopicPartition partition, @Nullable Checkpoint checkpoint) implements PositionEvent {}

@@ -75,9 +75,10 @@ public final class GroupMachine {
         } else if (event instanceof GroupEvent.ProgressCorrected corrected) {
             CheckpointRules.correctProgress(update, position, corrected);
         } else if (event instanceof GroupEvent.LogStartObserved observed) {
-            CheckpointRules.observeLogStart(update, position, observed);
+            position.deletedEndOffset = position.offset < observed.logStartOffset() ? observed.logStartOffset() : 0;
         } else if (event instanceof GroupEvent.LineagePlanned planned) {
             position.plannedLineage = planned.lineage();
+            position.setFlag(Flag.LOWERING_PLANNED, planned.lowers());
             update.requireStore(position);
         } else if (event instanceof GroupEvent.LookupStarted started) {
             position.awaitedCheckpoint = started.checkpoint();

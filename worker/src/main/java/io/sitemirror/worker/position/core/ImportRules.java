@@ -145,15 +145,23 @@ final class ImportRules {
             GroupUpdate update, Position position, @Nullable Checkpoint converted, Checkpoint returned) {
         boolean provisional = position.hasFlag(Flag.PROVISIONAL);
         // The log is intact, so its last offset continues the returned one. Otherwise only the starts can be unstored.
-        VersionVector overrideBase = returned.version().overrideBase();
+        VersionVector baseRewinds = returned.version().baseRewinds();
         boolean continues = provisional
-                || (overrideBase != null && position.lineage.rewinds().includes(overrideBase))
+                || (baseRewinds != null && position.lineage.rewinds().includes(baseRewinds))
                 || (converted != null
                         && converted.progress().equals(returned.progress())
                         && !position.lineage.isUnrelated(returned.getLineage()))
                 || (!position.lineage.lacksRewind(returned.getLineage())
                         && !position.lineage.isUnrelated(returned.getLineage()));
-        if (!position.hasOwnCommit() || !continues) {
+        if (!position.hasOwnCommit()) {
+            return;
+        }
+        if (!continues) {
+            long timestampMs = position.recordTimestampMs;
+            Lineage separate = CommitRules.separateLineage(update, position, position.lineage, timestampMs);
+            if (!separate.equals(position.lineage)) {
+                CommitRules.exportOffset(update, position, Version.of(update.site, separate), timestampMs);
+            }
             return;
         }
         Lineage lineage = position.lineage.join(returned.getLineage());
@@ -161,7 +169,7 @@ final class ImportRules {
                 returned.getLineage().includes(lineage) ? returned.version().conflictSites() : List.of();
         Version version = Version.of(update.site, lineage)
                 .withConflict(conflictSites)
-                .withOverrideBase(returned.getLineage().includes(lineage) ? overrideBase : null);
+                .withBaseRewinds(returned.getLineage().includes(lineage) ? baseRewinds : null);
         if (!lineage.equals(position.lineage) && position.pendingCommit != null) {
             position.pendingCommit = position.pendingCommit.toAdvance(version);
             position.earlierCommit = null;
@@ -195,7 +203,7 @@ final class ImportRules {
         position.pendingCommit = null;
         position.earlierCommit = null;
         position.awaitedCheckpoint = null;
-        position.plannedLineage = null;
+        position.clearPlannedLineage();
         position.overlap = null;
         position.unclamped = null;
         position.clampedEndOffset = 0;

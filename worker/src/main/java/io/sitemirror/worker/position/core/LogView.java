@@ -72,6 +72,16 @@ public interface LogView {
         return progress.position();
     }
 
+    /** Returns the position of {@code progress}, or the point of divergence if {@code other} is known to be in another history. */
+    default OriginPosition findSharedEnd(Progress progress, Progress other) {
+        return progress.position();
+    }
+
+    /** Returns the leader epoch of the record at the origin's {@code offset} in the history of {@code progress}, or -1. */
+    default int findRecordEpoch(Progress progress, long offset) {
+        return OriginPosition.UNKNOWN_EPOCH;
+    }
+
     @Nullable
     Progress convertCommit(long offset, int leaderEpoch, long timestampMs, int staleEpoch, List<Progress> previous);
 

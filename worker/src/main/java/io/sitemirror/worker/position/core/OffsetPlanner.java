@@ -179,14 +179,15 @@ public final class OffsetPlanner {
     /** A successor finds only the offset in the log, so the lineage of a rewind or a lower offset is stored before it. */
     private static OffsetPlan planWrite(Group group, int index, Position position, Translation translation) {
         Lineage lineage = translation.lineage();
+        boolean lowers = translation.local().offset() < position.getCommittedOffset();
         boolean planned = position.plannedLineage != null
-                ? position.plannedLineage.equals(lineage)
-                : translation.local().offset() >= position.getCommittedOffset()
+                ? position.plannedLineage.equals(lineage) && position.hasFlag(Flag.LOWERING_PLANNED) == lowers
+                : !lowers
                         && position.lineage.generation() == lineage.generation()
                         && position.lineage.rewinds().equals(lineage.rewinds());
         if (!planned) {
             return new OffsetPlan.Prepare(
-                    new GroupEvent.LineagePlanned(position.partition, lineage), translation.getSource());
+                    new GroupEvent.LineagePlanned(position.partition, lineage, lowers), translation.getSource());
         }
         return group.isStored(index)
                 ? new OffsetPlan.Commit(translation)

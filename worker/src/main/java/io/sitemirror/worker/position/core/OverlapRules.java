@@ -107,16 +107,16 @@ final class OverlapRules {
     /** As {@link CommitRules#createSupersedingVersion} for an unchanged offset. A replay cannot derive it, so it names what it continues. */
     private static Version createOverridingVersion(GroupUpdate update, Position position, long timestampMs) {
         return CommitRules.createSupersedingVersion(update, position, timestampMs)
-                .withOverrideBase(Objects.requireNonNullElse(
-                        findOverrideBase(update, position, position.lineage), position.lineage.rewinds()));
+                .withBaseRewinds(Objects.requireNonNullElse(
+                        findBaseRewinds(update, position, position.lineage), position.lineage.rewinds()));
     }
 
-    static @Nullable VersionVector findOverrideBase(GroupUpdate update, Position position, Lineage lineage) {
+    static @Nullable VersionVector findBaseRewinds(GroupUpdate update, Position position, Lineage lineage) {
         return position.listVersions().stream()
                 .filter(own -> own.site().equals(update.site)
                         && own.lineage().rewinds().equals(lineage.rewinds()))
                 .findFirst()
-                .map(Version::overrideBase)
+                .map(Version::baseRewinds)
                 .orElse(null);
     }
 }

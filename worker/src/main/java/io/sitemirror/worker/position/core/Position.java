@@ -74,12 +74,11 @@ public final class Position {
         DELETED_ELSEWHERE,
         /** Another site has returned a checkpoint that this site had lost, and no commit has been converted since. */
         REGAINED,
-        /** Members have joined the empty group since the last converted commit, and may have started at the log start. */
-        RESTARTED
+        /** A consumer may have started since the last converted commit, and so at the log start. */
+        RESTARTED,
+        /** The translation that has the planned lineage lowers the offset. */
+        LOWERING_PLANNED
     }
-
-    /** The local log start has passed the commit. A commit after {@code unreadAfterMs} has not read the deleted records. */
-    public record DeletedRange(long logStartOffset, long unreadAfterMs) {}
 
     public final TopicPartition partition;
 
@@ -137,8 +136,8 @@ public final class Position {
     /** Not stored. */
     public @Nullable Overlap overlap;
 
-    /** Not stored. */
-    public @Nullable DeletedRange deletedRange;
+    /** Not stored. The local log start if it has passed the application's commit, otherwise 0. */
+    public long deletedEndOffset;
 
     /** Not stored. The {@link Group#getRevision revision} that must be durable before an export or a translation. */
     public int requiredRevision;
@@ -170,6 +169,11 @@ public final class Position {
             mask |= toMask(flag);
         }
         return mask;
+    }
+
+    void clearPlannedLineage() {
+        plannedLineage = null;
+        clearFlags(Flag.LOWERING_PLANNED);
     }
 
     public boolean hasOffset() {

@@ -3,7 +3,6 @@ package io.sitemirror.worker.position.core;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.offsetsync.ConvertedCommit;
 import io.sitemirror.worker.offsetsync.OriginGap;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -54,30 +53,9 @@ public record Progress(
                 .withGaps(topic.originSite().equals(site) ? null : List.of());
     }
 
-    static OriginGap createLoss(OriginPosition start, long endOffset) {
-        return new OriginGap(start, new OriginPosition(start.topicId(), OriginPosition.UNKNOWN_EPOCH, endOffset));
-    }
-
-    /**
-     * Returns this progress without the gaps, or the parts of them, that one of {@code others} has read.
-     *
-     * @param mayHoldLostTail whether the local log can have the records of a tail that the origin has lost
-     */
-    Progress unite(List<Progress> others, boolean mayHoldLostTail) {
-        ConvertedCommit commit = toCommit();
-        List<ConvertedCommit> commits = others.stream().map(Progress::toCommit).toList();
-        List<OriginGap> unread = new ArrayList<>();
-        for (OriginGap gap : listGaps()) {
-            OriginGap tail = mayHoldLostTail ? commit.findLostTail(gap) : null;
-            if (commits.stream().noneMatch(other -> other.limitToLostTail(tail).hasReadLoss(gap))) {
-                OriginGap shortened = gap;
-                for (ConvertedCommit other : commits) {
-                    shortened = gap.start().equals(position) ? gap : other.shortenGap(shortened);
-                }
-                unread.add(shortened);
-            }
-        }
-        return gaps == null ? this : withGaps(List.copyOf(unread));
+    /** See {@link ConvertedCommit#toLostTail}. */
+    Progress toLostTail(OriginPosition divergence, long divergenceHistoryId) {
+        return of(toCommit().toLostTail(divergence), divergenceHistoryId);
     }
 
     /** Returns the offset of the first unread record in the position's topic, without the losses that {@code ignored} selects. */
@@ -93,19 +71,6 @@ public record Progress(
             }
         }
         return offset;
-    }
-
-    /** Returns the part of {@code loss} that none of {@code others} has read, in a lost tail or else in its replacement. */
-    @Nullable
-    OriginGap findUnreadLoss(OriginGap loss, List<Progress> others) {
-        List<ConvertedCommit> commits = others.stream().map(Progress::toCommit).toList();
-        OriginGap tail = toCommit().findLostTail(loss);
-        OriginGap unread = ConvertedCommit.findUnreadPart(loss, tail, commits);
-        return tail != null
-                        && (unread == null
-                                || unread.start().offset() >= tail.start().offset())
-                ? ConvertedCommit.findUnreadPart(loss, null, commits)
-                : unread;
     }
 
     Progress addLoss(OriginGap loss) {

@@ -30,7 +30,8 @@ final class RemovalRules {
             return;
         }
         boolean current = position.lineage.generation() == update.group.facts.generation();
-        if (!current || position.hasFlag(Flag.TOPIC_REPLACED)) {
+        // A commit that has followed the topic's check is one in the new topic.
+        if (!current || (position.hasFlag(Flag.TOPIC_REPLACED) && position.pendingCommit == null)) {
             position.state = State.ABSENT;
             position.lineage = position.lineage.join(update.createRootLineage());
         } else {
@@ -58,7 +59,7 @@ final class RemovalRules {
         position.resetCount = 0;
         position.earlierCommit = null;
         position.overlap = null;
-        position.deletedRange = null;
+        position.deletedEndOffset = 0;
         position.unclamped = null;
         position.clampedEndOffset = 0;
         update.addGroupChanges(GroupListener.SEED);
@@ -74,6 +75,7 @@ final class RemovalRules {
             if (!position.hasOffset()) {
                 position.state = State.ABSENT;
                 position.pendingCommit = null;
+                position.lastCommitOffset = Position.NO_OFFSET;
                 position.clearFlags(Flag.USED, Flag.UNVERIFIED);
             }
         } else if (position.state == State.DELETED

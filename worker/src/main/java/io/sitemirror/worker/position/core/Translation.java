@@ -30,7 +30,7 @@ public record Translation(
 
     /** Returns whether the offset may be the log start instead of the first unread record. */
     boolean mayBeRaised() {
-        return local.kind() == LocalPosition.Kind.RAISED || local.kind() == LocalPosition.Kind.DIVERGED;
+        return local.kind() != LocalPosition.Kind.EXACT && !local.isBeyondCopy();
     }
 
     public TranslationState getState() {

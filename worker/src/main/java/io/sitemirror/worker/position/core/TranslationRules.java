@@ -14,8 +14,11 @@ final class TranslationRules {
         boolean subscribed = update.isSubscribed(position);
         boolean changed = translated.offset() != position.getCommittedOffset();
         if (position.plannedLineage != null) {
-            position.lineage = position.plannedLineage;
-            position.plannedLineage = null;
+            // A transaction whose result was unknown can complete after the plan of a rewind.
+            if (!position.hasFlag(Flag.LOWERING_PLANNED) || translated.offset() < position.getCommittedOffset()) {
+                position.lineage = position.plannedLineage;
+                position.clearPlannedLineage();
+            }
         } else if (translated.offset() < position.getCommittedOffset()
                 || (position.pendingCommit != null && position.hasUnknownRewind())) {
             position.setFlag(Flag.UNEXPLAINED_REWIND, true);
@@ -48,7 +51,7 @@ final class TranslationRules {
         position.pendingCommit = null;
         position.earlierCommit = null;
         position.overlap = null;
-        position.deletedRange = null;
+        position.deletedEndOffset = 0;
         position.clampedEndOffset = 0;
         if (position.hasFlag(Flag.UNEXPLAINED_REWIND)) {
             position.unclamped = null;
@@ -64,7 +67,7 @@ final class TranslationRules {
             update.requireStore(position);
         }
         position.lineage = translation.lineage();
-        position.plannedLineage = null;
+        position.clearPlannedLineage();
         if (position.hasOwnCommit()) {
             return;
         }

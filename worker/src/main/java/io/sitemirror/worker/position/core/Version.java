@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  *     {@code groups.latest}, or the commit of a site that has left a conflict
  * @param seed whether the site has no offset, and the checkpoint stands for the start that the reset policy chooses
  * @param deletion the counter in {@link GroupFacts#deletions} of the deletion that removed the commit, or 0
- * @param overrideBase if the site's last rewind has only overridden others, the rewinds of the offset that it continued
+ * @param baseRewinds if the site has made the last rewind, those that any later offset in its log reflects, even after a
+ *     loss of its stored state
  */
 public record Version(
         String site,
@@ -25,8 +26,8 @@ public record Version(
         boolean fallback,
         boolean seed,
         long deletion,
-        @Nullable VersionVector overrideBase) {
-    /** Creates a version that is neither deleted nor an override. */
+        @Nullable VersionVector baseRewinds) {
+    /** Creates a version that is not deleted, and has no {@code baseRewinds}. */
     public Version(
             String site, Lineage lineage, long revision, List<String> conflictSites, boolean fallback, boolean seed) {
         this(site, lineage, revision, conflictSites, fallback, seed, 0, null);
@@ -42,31 +43,31 @@ public record Version(
     }
 
     Version withLineage(Lineage newLineage) {
-        return new Version(site, newLineage, revision, conflictSites, fallback, seed, deletion, overrideBase);
+        return new Version(site, newLineage, revision, conflictSites, fallback, seed, deletion, baseRewinds);
     }
 
     public Version withRevision(long newRevision) {
-        return new Version(site, lineage, newRevision, conflictSites, fallback, seed, deletion, overrideBase);
+        return new Version(site, lineage, newRevision, conflictSites, fallback, seed, deletion, baseRewinds);
     }
 
     Version withConflict(Collection<String> sites) {
         return new Version(
-                site, lineage, revision, List.copyOf(new TreeSet<>(sites)), fallback, seed, deletion, overrideBase);
+                site, lineage, revision, List.copyOf(new TreeSet<>(sites)), fallback, seed, deletion, baseRewinds);
     }
 
-    Version withOverrideBase(@Nullable VersionVector base) {
+    Version withBaseRewinds(@Nullable VersionVector base) {
         return new Version(site, lineage, revision, conflictSites, fallback, seed, deletion, base);
     }
 
     Version toFallback() {
-        return new Version(site, lineage, revision, List.of(), true, seed, deletion, overrideBase);
+        return new Version(site, lineage, revision, List.of(), true, seed, deletion, baseRewinds);
     }
 
     Version toSeed() {
-        return new Version(site, lineage, revision, conflictSites, fallback, true, deletion, overrideBase);
+        return new Version(site, lineage, revision, conflictSites, fallback, true, deletion, baseRewinds);
     }
 
     Version withDeletion(long counter) {
-        return new Version(site, lineage, revision, conflictSites, fallback, seed, counter, overrideBase);
+        return new Version(site, lineage, revision, conflictSites, fallback, seed, counter, baseRewinds);
     }
 }

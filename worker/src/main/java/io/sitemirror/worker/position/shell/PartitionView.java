@@ -192,6 +192,23 @@ final class PartitionView implements LogView {
     }
 
     @Override
+    public OriginPosition findSharedEnd(Progress progress, Progress other) {
+        OriginHistory history = getKnownHistory();
+        OriginPosition end = progress.position();
+        long offset = history.findCommonEnd(toHistoryPosition(progress), toHistoryPosition(other));
+        return offset >= 0 && offset < Math.min(end.offset(), other.position().offset())
+                ? history.findChainPosition(progress.historyId(), end.topicId(), offset)
+                : end;
+    }
+
+    @Override
+    public int findRecordEpoch(Progress progress, long offset) {
+        return getKnownHistory()
+                .findChainPosition(progress.historyId(), progress.position().topicId(), offset + 1)
+                .leaderEpoch();
+    }
+
+    @Override
     public @Nullable Progress convertCommit(
             long offset, int leaderEpoch, long timestampMs, int staleEpoch, List<Progress> previous) {
         ConvertedCommit commit = notePending(offsets.convertCommit(
@@ -217,13 +234,10 @@ final class PartitionView implements LogView {
 
     @Override
     public long findHistoryId(OriginPosition origin) {
-        List<HistoryEntry> entries =
-                Objects.requireNonNullElse(offsets.findHistory(getPartition()), OriginHistory.EMPTY)
-                        .listEntries()
-                        .stream()
-                        .filter(entry ->
-                                entry.topicId().equals(origin.topicId()) && entry.leaderEpoch() == origin.leaderEpoch())
-                        .toList();
+        List<HistoryEntry> entries = getKnownHistory().listEntries().stream()
+                .filter(entry ->
+                        entry.topicId().equals(origin.topicId()) && entry.leaderEpoch() == origin.leaderEpoch())
+                .toList();
         return entries.size() == 1 ? entries.get(0).id() : Progress.UNKNOWN_HISTORY;
     }
 
@@ -288,6 +302,10 @@ final class PartitionView implements LogView {
     @Override
     public boolean hasDeletedRecords() {
         return offsets.hasDeletedRecords(getPartition());
+    }
+
+    private OriginHistory getKnownHistory() {
+        return Objects.requireNonNullElse(offsets.findHistory(getPartition()), OriginHistory.EMPTY);
     }
 
     private static HistoryPosition toHistoryPosition(Progress progress) {

@@ -136,15 +136,15 @@ record VersionEntry(
                 .setAssignedWithEpoch(legacy.commitsEpochs())
                 .setStatefulStreams(legacy.statefulStreams());
         if (!legacy.converted()) {
-            VersionVector overrideBase = version.overrideBase();
+            VersionVector baseRewinds = version.baseRewinds();
             message.getUnionVersionBuilder()
                     .setGeneration(lineage.generation())
                     .addAllStarts(lineage.starts())
                     .setRevision(version.revision())
                     .setFallback(version.fallback())
                     .setDeletion(version.deletion())
-                    .setOverride(overrideBase != null)
-                    .putAllOverrideBase(overrideBase == null ? Map.of() : new TreeMap<>(overrideBase.counters()));
+                    .setOverride(baseRewinds != null)
+                    .putAllOverrideBase(baseRewinds == null ? Map.of() : new TreeMap<>(baseRewinds.counters()));
         }
         if (legacy.patterns() != null) {
             message.setSubscribed(true).addAllPatterns(legacy.patterns());

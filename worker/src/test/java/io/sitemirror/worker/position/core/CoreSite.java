@@ -230,7 +230,7 @@ final class CoreSite {
         position.earlierCommit = null;
         position.awaitedCheckpoint = null;
         position.overlap = null;
-        position.deletedRange = null;
+        position.deletedEndOffset = 0;
         position.requiredRevision = 0;
         return position;
     }
@@ -258,6 +258,13 @@ final class CoreSite {
                         translated.timestampMs(),
                         true)
                 : record;
+    }
+
+    /** Applies a translation that no plan of this owner awaits. */
+    void completeTranslation(TopicPartition partition, long originOffset) {
+        long offset = originOffset * log.spacing;
+        brokerOffsets.put(partition, offset);
+        appendRecord(new GroupEvent.Translated(partition, offset, "", records.size(), log.timeMs, false));
     }
 
     private void addFacts(List<GroupEvent> messages) {

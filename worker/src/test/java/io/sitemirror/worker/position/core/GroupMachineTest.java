@@ -45,6 +45,21 @@ class GroupMachineTest {
         assertThat(east.planOffset(FIRST)).isEqualTo(new OffsetPlan.Wait(OffsetPlan.Reason.STORE, "north"));
     }
 
+    /** East's transaction of offset 150 had an unknown result, and completes after the plan of the rewind. */
+    @Test
+    void lateTranslationDoesNotTakeTheLineageOfAPlannedRewind() {
+        east.storeStalled = true;
+        north.commitOffset(FIRST, 150);
+        north.resetOffset(FIRST, 20);
+        mesh.advanceSeconds(1);
+
+        east.completeTranslation(FIRST, 150);
+        east.storeStalled = false;
+        mesh.advanceSeconds(10);
+
+        assertOffsets(FIRST, 20, 20, 20);
+    }
+
     @Test
     void concurrentRewindsEndAtTheLowest() {
         mesh.isolateSite(harbor);
