@@ -77,6 +77,18 @@ final class FairQueue<T> {
         }
     }
 
+    /** Replaces the backlog of {@code entry} if it is queued. It keeps its regular turn. */
+    void updateBacklog(Entry<T> entry, long backlog) {
+        if (!entry.queued) {
+            return;
+        }
+        backlogs.remove(entry);
+        entry.backlog = backlog;
+        if (backlog > 0) {
+            backlogs.add(entry);
+        }
+    }
+
     void remove(Entry<T> entry) {
         if (!entry.queued) {
             return;

@@ -74,6 +74,11 @@ final class FetchAdmission {
         scheduleAdmission();
     }
 
+    /** Reorders a waiting stream whose estimated backlog has changed. */
+    void updateBacklog(OutboundStream stream) {
+        waitingStreams.updateBacklog(stream.admissionEntry, stream.getBacklogBytes());
+    }
+
     /** Removes a stream that was paused or closed. */
     void removeStream(OutboundStream stream) {
         waitingStreams.remove(stream.admissionEntry);

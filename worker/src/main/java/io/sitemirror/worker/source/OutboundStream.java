@@ -469,11 +469,19 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
     }
 
     private void onEndOffset() {
-        if (state == State.WAITING_FOR_ADMISSION
-                && writeMeter.estimateRemainingBytes(buffer.getEndPosition().offset()) <= MAX_CURRENT_BYTES) {
+        if (state != State.WAITING_FOR_ADMISSION) {
+            return;
+        }
+        long offset = buffer.getEndPosition().offset();
+        if (writeMeter.estimateRemainingBytes(offset) <= MAX_CURRENT_BYTES) {
             lagging = false;
             backlog.onFetched(buffer.getSize(), 0, 0);
             pauseFetching();
+        } else {
+            // The first regular turn of a hot partition can come when the other backlogs have nearly ended.
+            backlog.onFetched(
+                    buffer.getSize(), writeMeter.getEndOffset() - offset, writeMeter.estimateBytesPerOffset());
+            admission.updateBacklog(this);
         }
     }
 

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class WriteMeter {
     private static final double DEFAULT_BYTES_PER_OFFSET = 16 << 10;
+    private static final double TYPICAL_BYTES_PER_OFFSET = 1 << 10;
 
     private final LogReader reader;
     private final TopicIdPartition partition;
@@ -44,6 +45,15 @@ final class WriteMeter {
     /** Returns the estimated size of the offsets from {@code offset} to the latest known end. */
     double estimateRemainingBytes(long offset) {
         return (endOffset - offset) * (getBytesPerOffset() > 0 ? getBytesPerOffset() : DEFAULT_BYTES_PER_OFFSET);
+    }
+
+    long getEndOffset() {
+        return endOffset;
+    }
+
+    /** Unlike {@link #estimateRemainingBytes}, this assumes a typical size before the connection's first record. */
+    double estimateBytesPerOffset() {
+        return getBytesPerOffset() > 0 ? getBytesPerOffset() : TYPICAL_BYTES_PER_OFFSET;
     }
 
     /** Looks up the end offset unless a lookup is pending, and then runs {@code onResult}. A chunk cancels that. */

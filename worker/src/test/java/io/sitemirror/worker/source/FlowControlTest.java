@@ -114,6 +114,23 @@ class FlowControlTest {
     }
 
     @Test
+    void findsTheLargestBacklogBeforeItsFirstTurn() {
+        lane.network.setRate("north", "harbor", 10_000_000);
+        lane.createExportedTopic("orders", 101);
+        IntStream.range(0, 101).forEach(index -> appendRandomRecords(index, index == 100 ? 1500 : 30));
+        List<Subscriber> subscribers = IntStream.range(0, 101)
+                .mapToObj(index -> lane.subscribe("orders", index))
+                .toList();
+
+        for (int stepCount = 0; stepCount < 2000 && countRecords(subscribers.subList(0, 100)) < 2000; stepCount++) {
+            lane.advanceMillis(10);
+        }
+
+        assertThat(countRecords(subscribers.subList(0, 100))).isGreaterThanOrEqualTo(2000);
+        assertThat(subscribers.get(100).timestamps).hasSizeGreaterThan(500);
+    }
+
+    @Test
     void servesTheLargestBacklogWhileASlowTargetKeepsTheWindowFull() {
         List<Subscriber> subscribers = subscribeAll("orders", 301);
         subscribers.forEach(subscriber -> subscriber.blocked = true);
