@@ -1,8 +1,10 @@
 package io.sitemirror.worker.kafka.produce;
 
 import io.sitemirror.worker.kafka.EpochEndQuery;
+import io.sitemirror.worker.kafka.produce.ActiveLogs.Log;
 import io.sitemirror.worker.kafka.produce.ProduceQueue.Append;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -22,35 +24,48 @@ final class EpochConfirmation {
 
     private static final int MAX_QUEUED_APPEND_COUNT = 1_000;
 
-    private final Map<TopicPartition, Append> queriedAppends = new HashMap<>();
-    private final List<Append> unconfirmedAppends;
+    private final Map<TopicPartition, Log> queriedLogs = new HashMap<>();
+    private final List<Append> unconfirmedAppends = new ArrayList<>();
     private final long startNanos;
 
     /**
      * Selects the appends to query.
      *
      * @param queuedAppends are included if a query is required anyway, which saves their requests a round trip
+     * @param activeLogs gets the queried logs, and adds those whose evidence is about to expire
      * @param connectedNanos the time of the connection's first response, or null if it has had none
      */
     EpochConfirmation(
             Collection<Append> appends,
             Collection<Append> queuedAppends,
+            @Nullable ActiveLogs activeLogs,
             @Nullable Long connectedNanos,
             long nowNanos) {
         startNanos = nowNanos;
         Predicate<Append> isUnconfirmed = append -> append.batch().producer().producerId() >= 0
                 && (connectedNanos == null
                         || !append.continuity().isConfirmed(append.knownEnd(), connectedNanos, nowNanos));
-        unconfirmedAppends = appends.stream().filter(isUnconfirmed).toList();
-        if (!unconfirmedAppends.isEmpty()) {
-            Stream.concat(
-                            unconfirmedAppends.stream(),
-                            queuedAppends.stream()
-                                    .limit(MAX_QUEUED_APPEND_COUNT)
-                                    .filter(isUnconfirmed))
-                    .forEach(append ->
-                            queriedAppends.putIfAbsent(append.partition().topicPartition(), append));
+        for (Append append : appends) {
+            if (isUnconfirmed.test(append)) {
+                unconfirmedAppends.add(append);
+            }
         }
+        if (unconfirmedAppends.isEmpty()) {
+            return;
+        }
+        Stream.concat(
+                        unconfirmedAppends.stream(),
+                        queuedAppends.stream().limit(MAX_QUEUED_APPEND_COUNT).filter(isUnconfirmed))
+                .forEach(append -> addLog(
+                        new Log(append.partition().topicPartition(), append.leaderEpoch(), append.continuity())));
+        if (activeLogs != null) {
+            queriedLogs.values().forEach(activeLogs::addLog);
+            activeLogs.takeDueLogs(nowNanos).forEach(this::addLog);
+        }
+    }
+
+    private void addLog(Log log) {
+        queriedLogs.putIfAbsent(log.partition(), log);
     }
 
     /** Returns the request's appends that must wait for the response. */
@@ -64,16 +79,19 @@ final class EpochConfirmation {
 
     OffsetsForLeaderEpochRequest.Builder createRequest() {
         EpochEndQuery query = new EpochEndQuery();
-        queriedAppends.forEach(
-                (partition, append) -> query.addPartition(partition, append.leaderEpoch(), append.leaderEpoch()));
+        queriedLogs.forEach((partition, log) -> query.addPartition(partition, log.leaderEpoch(), log.leaderEpoch()));
         return query.toRequest();
     }
 
     /** Confirms the logs that have lost nothing, and returns all results. */
     Map<TopicPartition, EpochEndOffset> recordResponse(OffsetsForLeaderEpochResponse response) {
         Map<TopicPartition, EpochEndOffset> ends = EpochEndQuery.parseResponse(response);
-        queriedAppends.forEach(
-                (partition, append) -> append.continuity().recordEpochEnd(startNanos, ends.get(partition)));
+        queriedLogs.forEach((partition, log) -> {
+            // A deposed leader's answer says nothing about the log of its successor.
+            if (log.leaderEpoch() == log.continuity().getLeaderEpoch()) {
+                log.continuity().recordEpochEnd(startNanos, ends.get(partition));
+            }
+        });
         return ends;
     }
 }

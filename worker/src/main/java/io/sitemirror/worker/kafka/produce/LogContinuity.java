@@ -22,10 +22,31 @@ final class LogContinuity {
     private long confirmedNanos;
     private long endOffset;
     private long confirmedEndOffset;
+    private int leaderEpoch = -1;
+    private long batchNanos;
+
+    /** Notes a new batch, whose writer knows the log as of {@code newLeaderEpoch}. Evidence of another epoch is void. */
+    void recordBatch(int newLeaderEpoch, long nowNanos) {
+        confirmed &= newLeaderEpoch == leaderEpoch;
+        leaderEpoch = newLeaderEpoch;
+        batchNanos = nowNanos;
+    }
+
+    int getLeaderEpoch() {
+        return leaderEpoch;
+    }
+
+    /** Returns whether the last batch had {@code expectedLeaderEpoch}, and is newer than {@code sinceNanos}. */
+    boolean isActive(int expectedLeaderEpoch, long sinceNanos) {
+        return leaderEpoch == expectedLeaderEpoch && batchNanos - sinceNanos > 0;
+    }
+
+    boolean isConfirmedSince(long sinceNanos) {
+        return confirmed && confirmedNanos - sinceNanos >= 0;
+    }
 
     boolean isConfirmed(KnownLogEnd knownEnd, long connectedNanos, long nowNanos) {
-        return confirmed
-                && confirmedNanos - connectedNanos >= 0
+        return isConfirmedSince(connectedNanos)
                 && nowNanos - confirmedNanos < MAX_AGE.toNanos()
                 && knownEnd.permitsAppend(confirmedEndOffset, nowNanos);
     }

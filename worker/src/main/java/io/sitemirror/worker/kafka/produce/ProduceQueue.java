@@ -95,6 +95,9 @@ final class ProduceQueue {
     private final ConnectionRange connections;
     private final int connectionCount;
 
+    /** Null for large batches, of which most partitions get only one. */
+    private final @Nullable ActiveLogs activeLogs;
+
     /** Creates a queue; the two values of {@code bulk} select disjoint connections. */
     ProduceQueue(KafkaEventLoop eventLoop, int brokerId, boolean bulk, int maxConnectionCount) {
         this.eventLoop = eventLoop;
@@ -104,12 +107,14 @@ final class ProduceQueue {
         connections = bulk ? ConnectionRange.BULK_PRODUCE : ConnectionRange.PRODUCE;
         connections.getIndexes().limit(maxConnectionCount).forEach(idleConnections::add);
         connectionCount = idleConnections.size();
+        activeLogs = bulk ? null : new ActiveLogs();
     }
 
     void add(Append append) {
         if (unsentAppends.isEmpty()) {
             eventLoop.execute(this::sendRequests);
         }
+        append.continuity().recordBatch(append.leaderEpoch(), eventLoop.getNanoTime());
         unsentAppends.add(append);
     }
 
@@ -133,12 +138,16 @@ final class ProduceQueue {
         // Small batches share requests, so further connections would only add requests.
         int endIndex = connections.getFirstIndex()
                 + (bulk ? brokers.getConnectionCount(connections) : connections.getCount(false));
-        List<Integer> indexes =
-                idleConnections.stream().filter(index -> index < endIndex).toList();
-        return indexes.stream()
-                .filter(index -> !brokers.isRefused(brokerId, index))
-                .findFirst()
-                .orElse(idleConnections.size() == connectionCount ? indexes.get(0) : null);
+        Integer refusedIndex = null;
+        for (Integer index : idleConnections) {
+            if (index < endIndex) {
+                if (!brokers.isRefused(brokerId, index)) {
+                    return index;
+                }
+                refusedIndex = refusedIndex == null ? index : refusedIndex;
+            }
+        }
+        return idleConnections.size() == connectionCount ? refusedIndex : null;
     }
 
     private final class Request {
@@ -218,7 +227,11 @@ final class ProduceQueue {
                 connectedNanos.remove(connectionIndex);
             }
             EpochConfirmation confirmation = new EpochConfirmation(
-                    appends.values(), unsentAppends, connectedNanos.get(connectionIndex), eventLoop.getNanoTime());
+                    appends.values(),
+                    unsentAppends,
+                    activeLogs,
+                    connectedNanos.get(connectionIndex),
+                    eventLoop.getNanoTime());
             if (confirmation.getUnconfirmedAppends().isEmpty()) {
                 send(confirmation);
                 return;
