@@ -75,6 +75,7 @@ public final class BrokerClient {
     private final TopicMetadata metadata;
     private final NetworkClient client;
 
+    final InFlightTable inFlightTable;
     private final Time time;
     private final AddressReuseDetector addressReuse;
     private final int requestTimeoutMs;
@@ -105,6 +106,7 @@ public final class BrokerClient {
                 logContext);
         router = new ConnectionRouter(selector, this::failQueuedRequests);
         client = NetworkClients.createClient(config, metadata, selector, router, time, resolver, logContext);
+        inFlightTable = new InFlightTable(client);
         metadata.addUpdateListener(() -> {
             unlistedBrokers.clear();
             // Retries reconnect to a fenced broker until this loop's metadata omits it too.
@@ -316,7 +318,9 @@ public final class BrokerClient {
                 }
             }
         }
-        client.poll(pollTimeoutMs, nowMs);
+        for (ClientResponse response : client.poll(pollTimeoutMs, nowMs)) {
+            inFlightTable.removeIfIdle(response.destination());
+        }
         router.closeFallbacks(client, nowMs);
         if (addressReuse.refreshAddresses(metadata.fetch().nodes(), nowMs)) {
             router.closeReusedAddresses(client, addressReuse);

@@ -3,13 +3,16 @@ package io.sitemirror.worker.kafka;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.network.ChannelBuilder;
+import org.apache.kafka.common.network.KafkaChannel;
 import org.apache.kafka.common.network.NetworkReceive;
+import org.apache.kafka.common.network.NetworkSend;
 import org.apache.kafka.common.network.Selector;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.utils.Time;
@@ -28,6 +31,9 @@ final class BrokerSelector extends Selector {
 
     private final Set<String> newConnectionIds = new HashSet<>();
     private final ResponseMemoryPool buffers;
+
+    /** Only a poll can begin a reauthentication, which must precede the write. */
+    private final boolean authenticatesWithSasl;
 
     BrokerSelector(
             AbstractConfig config,
@@ -49,6 +55,25 @@ final class BrokerSelector extends Selector {
                 buffers,
                 logContext);
         this.buffers = buffers;
+        authenticatesWithSasl = config.getString(CommonClientConfigs.SECURITY_PROTOCOL_CONFIG)
+                .toUpperCase(Locale.ROOT)
+                .startsWith("SASL");
+    }
+
+    /** Writes at once. Kafka would first register the socket for writing, poll it, and unregister it: three system calls. */
+    @Override
+    public void send(NetworkSend send) {
+        super.send(send);
+        KafkaChannel channel = channel(send.destinationId());
+        if (channel != null && channel.ready() && !authenticatesWithSasl) {
+            try {
+                channel.write();
+                // NetworkClient needs completedSends() only for requests without a response, which are never sent.
+                channel.maybeCompleteSend();
+            } catch (IOException expected) {
+                // The send remains, so the next poll fails in the same way and closes the connection.
+            }
+        }
     }
 
     @Override

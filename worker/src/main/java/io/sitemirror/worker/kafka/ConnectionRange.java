@@ -1,6 +1,9 @@
 package io.sitemirror.worker.kafka;
 
 import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +27,16 @@ public enum ConnectionRange {
     public static final int INDEX_COUNT =
             1 + Arrays.stream(values()).mapToInt(range -> range.extendedCount).sum();
 
+    private static final Map<ConnectionRange, Integer> FIRST_INDEXES = new EnumMap<>(ConnectionRange.class);
+
+    static {
+        int index = LOOKUP_INDEX + 1;
+        for (ConnectionRange range : values()) {
+            FIRST_INDEXES.put(range, index);
+            index += range.extendedCount;
+        }
+    }
+
     private final int count;
     private final int extendedCount;
 
@@ -38,11 +51,7 @@ public enum ConnectionRange {
     }
 
     public int getFirstIndex() {
-        return 1
-                + Arrays.stream(values())
-                        .takeWhile(range -> range != this)
-                        .mapToInt(range -> range.extendedCount)
-                        .sum();
+        return Objects.requireNonNull(FIRST_INDEXES.get(this));
     }
 
     public IntStream getIndexes() {

@@ -1,5 +1,7 @@
 package io.sitemirror.worker.kafka;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -38,6 +40,7 @@ final class ConnectionRouter {
     private final Map<String, Long> fallbackTimesMs = new HashMap<>();
 
     private final Map<String, Long> refusalTimesMs = new HashMap<>();
+    private final Long2ObjectMap<Node> connections = new Long2ObjectOpenHashMap<>();
     private ClusterView view = ClusterView.UNKNOWN;
 
     ConnectionRouter(Selector selector, Consumer<String> onClosed) {
@@ -152,10 +155,23 @@ final class ConnectionRouter {
     Node selectConnection(Node broker, int index, long nowMs) {
         ConnectionRange range = isRefused(broker.id(), index, nowMs) ? ConnectionRange.findRange(index) : null;
         if (range == null || !range.isRedirectable()) {
-            return getConnection(broker, index);
+            return getCachedConnection(broker, index);
         }
         int[] openIndexes = findOpenIndexes(broker, range.getIndexes());
         return getConnection(broker, openIndexes.length == 0 ? 0 : openIndexes[index % openIndexes.length]);
+    }
+
+    /** A request looks its connection's long ID up about ten times, which is cheap only for the same string object. */
+    private Node getCachedConnection(Node broker, int index) {
+        long key = (long) broker.id() << Integer.SIZE | index;
+        Node connection = connections.get(key);
+        if (connection == null
+                || connection.port() != broker.port()
+                || !connection.host().equals(broker.host())) {
+            connection = getConnection(broker, index);
+            connections.put(key, connection);
+        }
+        return connection;
     }
 
     private int[] findOpenIndexes(Node broker, IntStream indexes) {

@@ -51,6 +51,21 @@ class BrokerClientTest {
     }
 
     @Test
+    void pollsVisitOnlyTheConnectionsWithARequestInFlight() throws IOException {
+        startCluster(false);
+        List<Object> results = new ArrayList<>();
+        // Testbeds use indexes beyond the ranges.
+        for (int index = ConnectionRange.INDEX_COUNT; index < ConnectionRange.INDEX_COUNT + 10; index++) {
+            client.send(0, index, new MetadataRequest.Builder(List.of(), false), results::add, results::add);
+        }
+        pollUntil("the requests have ended", () -> results.size() == 10);
+
+        assertThat(results).hasOnlyElementsOfType(MetadataResponse.class);
+        // Kafka's own metadata requests use the bootstrap server and the two brokers.
+        assertThat(client.inFlightTable.getConnectionCount()).isLessThanOrEqualTo(3);
+    }
+
+    @Test
     void doesNotSendARequestAfterItsQueueTimeout() throws IOException {
         startCluster(false);
         assertThat(findRespondingBroker(0)).isZero();
