@@ -194,6 +194,12 @@ final class TailFetcher extends Fetcher {
         private LogPosition fetchPosition = LogPosition.ofOffset(0);
         private long endOffset;
 
+        /**
+         * Whether this session has had a valid response since the last cursor joined. The log cannot diverge afterwards,
+         * because a new leader epoch fails the fetch, and a restart ends the session.
+         */
+        private boolean validated;
+
         SessionPartition(PartitionKey key) {
             this.key = key;
         }
@@ -202,6 +208,7 @@ final class TailFetcher extends Fetcher {
             Member member = new Member(this, cursor);
             members.add(member);
             cursor.joinSession(member);
+            validated = false;
             changedPartitions.add(this);
         }
 
@@ -228,7 +235,9 @@ final class TailFetcher extends Fetcher {
                 currentLeaderEpoch = Math.min(currentLeaderEpoch, member.cursor.getCurrentLeaderEpoch());
             }
             fetchPosition = lowest;
-            addPartition(request, key, lowest, currentLeaderEpoch);
+            validated &= sessionEpoch != FetchMetadata.INITIAL_EPOCH && currentLeaderEpoch != LogReader.UNKNOWN_EPOCH;
+            // The broker would look up the position's epoch for every partition of the session in every fetch.
+            addPartition(request, key, validated ? LogPosition.ofOffset(lowest.offset()) : lowest, currentLeaderEpoch);
         }
 
         void deliverData(PartitionData data, long sentNanos) {
@@ -236,6 +245,7 @@ final class TailFetcher extends Fetcher {
             FetchedPartition fetched = data.errorCode() != Errors.NONE.code() || FetchResponse.isDivergingEpoch(data)
                     ? null
                     : new FetchedPartition(data, fetchPosition, context.getDecompressionBuffers());
+            validated = fetched != null;
             for (Member member : members.toArray(new Member[0])) {
                 BrokerCursor cursor = member.cursor;
                 if (fetched != null) {
