@@ -48,6 +48,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.kafka.clients.admin.Admin;
@@ -193,7 +194,9 @@ final class Worker {
         checkpoints.serveGateways(offsetSyncs.getOriginHistories());
         sink.deferCopyingWhile(checkpoints::isImportPending);
         sink.holdCopiesWhile(checkpoints::isRefillHeld);
-        sink.throttleBacklogWhile(checkpoints::arePositionsBehind);
+        // Without contention, positions wait for something that a slower backlog would not free.
+        BooleanSupplier backlogYields = () -> checkpoints.arePositionsBehind() && clients.isContended();
+        sink.throttleBacklogWhile(backlogYields);
         SourceService source = register(SourceService.start(
                 site,
                 config,
@@ -203,7 +206,7 @@ final class Worker {
                 sink.getCopyStates(),
                 offsetSyncs.getOriginHistories(),
                 problems,
-                checkpoints::arePositionsBehind));
+                backlogYields));
         return new MirrorServices(source, sink, checkpoints);
     }
 

@@ -36,6 +36,9 @@ final class ClusterMetadataService {
     private static final Duration BOOTSTRAP_TIMEOUT = Duration.ofSeconds(2);
     private static final int POLLED_BROKER_COUNT = 2;
 
+    /** See {@code journal/backlog-contention.md}. */
+    private static final long MIN_CONTENDED_DELAY_NANOS = Duration.ofMillis(10).toNanos();
+
     /** The service's requests. No callback runs inside a call. */
     interface BrokerLister {
         /** Returns the bootstrap servers, which have negative IDs, or the brokers that one of them named. */
@@ -58,6 +61,8 @@ final class ClusterMetadataService {
     /** Grows while preferred brokers are replaced, because each replacement repeats requests in a slow cluster. */
     private final Backoff silenceTimeout = new Backoff(SILENCE_TIMEOUT, MAX_SILENCE_TIMEOUT);
 
+    private final Map<Node, QueueingDelay> delays = new HashMap<>();
+    private volatile boolean contended;
     private Cancellable timeoutReset = () -> {};
     private Collection<Node> listedBrokers = List.of();
 
@@ -104,6 +109,11 @@ final class ClusterMetadataService {
      */
     CompletableFuture<Optional<List<Node>>> getResponsiveServers() {
         return responsiveServers;
+    }
+
+    /** Returns whether requests queue on their way to every polled broker. One slow broker does not count. Thread-safe. */
+    boolean isContended() {
+        return contended;
     }
 
     private void pollBrokers() {
@@ -154,7 +164,18 @@ final class ClusterMetadataService {
                 polledBrokers.remove(node);
             }
         }
+        recordLatency(node, scheduler.getNanoTime() - requestNanos);
         publishView();
+    }
+
+    private void recordLatency(Node node, long latencyNanos) {
+        delays.computeIfAbsent(node, unused -> new QueueingDelay()).addLatency(latencyNanos);
+        delays.keySet().retainAll(polledBrokers.keySet());
+        long delayNanos = delays.values().stream()
+                .mapToLong(QueueingDelay::getNanos)
+                .min()
+                .orElse(0);
+        contended = delayNanos >= MIN_CONTENDED_DELAY_NANOS;
     }
 
     private boolean isSilentAt(Node node, long nanoTime) {

@@ -213,6 +213,11 @@ public final class KafkaClients {
         return throttles;
     }
 
+    /** Returns whether this process or the brokers are so busy that even trivial requests queue. */
+    public synchronized boolean isContended() {
+        return eventLoops != null && eventLoops.getService().isContended();
+    }
+
     private synchronized SiteEventLoops retainEventLoops() {
         if (eventLoops == null || !eventLoops.tryRetain()) {
             eventLoops = new SiteEventLoops(() -> createProperties("metadata"));

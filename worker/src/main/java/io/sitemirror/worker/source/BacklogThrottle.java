@@ -21,6 +21,7 @@ final class BacklogThrottle {
     /** The limit rises by the step or by the ratio per second, whichever is more. */
     private static final double INCREASE_STEP_BYTES = 5e6;
 
+    /** The ratio itself rises by this per second since the last decrease, because the contention may have ended. */
     private static final double INCREASE_RATIO = 0.25;
 
     /** After an outage, a connection can start its backlog before a worker reports the age that the outage has left. */
@@ -42,6 +43,7 @@ final class BacklogThrottle {
     private final long startNanos;
     private boolean yielding;
     private long updateNanos;
+    private long decreaseNanos;
     private long intervalStartNanos;
     private double intervalLaggingWriteBytes;
     private double intervalTotalWriteBytes;
@@ -51,6 +53,7 @@ final class BacklogThrottle {
     BacklogThrottle(long nowNanos) {
         startNanos = nowNanos;
         updateNanos = nowNanos;
+        decreaseNanos = nowNanos;
         intervalStartNanos = nowNanos;
     }
 
@@ -60,6 +63,7 @@ final class BacklogThrottle {
         recentBytesPerSecond *= Math.exp(-elapsedSeconds);
         double adjustedBytesPerSecond;
         if (positionsBehind) {
+            decreaseNanos = nowNanos;
             if (!yielding) {
                 boolean backlogRunning =
                         recentBytesPerSecond > floorBytesPerSecond && nowNanos - startNanos > STARTUP_NANOS;
@@ -72,7 +76,7 @@ final class BacklogThrottle {
         } else {
             adjustedBytesPerSecond = Math.max(
                     bytesPerSecond + INCREASE_STEP_BYTES * elapsedSeconds,
-                    bytesPerSecond * Math.pow(1 + INCREASE_RATIO, elapsedSeconds));
+                    bytesPerSecond * Math.pow(1 + INCREASE_RATIO * (nowNanos - decreaseNanos) / 1e9, elapsedSeconds));
         }
         yielding = positionsBehind;
         // After a long pause of the process, the product of no limit and the decrease is NaN.

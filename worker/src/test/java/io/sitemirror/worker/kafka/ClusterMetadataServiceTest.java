@@ -27,6 +27,7 @@ class ClusterMetadataServiceTest implements ClusterMetadataService.BrokerLister 
     private final Set<Integer> frozenPorts = new HashSet<>();
     private int serverCount = 3;
     private int stalePort = -1;
+    private int slowPort = -1;
     private int requestCount;
     private Supplier<Duration> latency = () -> Duration.ofMillis(1);
 
@@ -43,6 +44,28 @@ class ClusterMetadataServiceTest implements ClusterMetadataService.BrokerLister 
         listedBrokers.remove(frozen);
         scheduler.advanceTime(Duration.ofMillis(210));
         assertThat(view.get().brokerIds()).hasSize(4).doesNotContain(frozen.id());
+    }
+
+    @Test
+    void reportsContentionOnlyWhileRequestsQueueAtBothPolledBrokers() {
+        latency = () -> Duration.ofMillis(30);
+        ClusterMetadataService service = new ClusterMetadataService(scheduler, this, view);
+        scheduler.advanceTime(Duration.ofSeconds(2));
+        assertThat(service.isContended()).as("with distant brokers").isFalse();
+
+        slowPort = view.get().preferredBroker().port();
+        scheduler.advanceTime(Duration.ofSeconds(2));
+        assertThat(service.isContended()).as("with one slow broker").isFalse();
+
+        latency = () -> Duration.ofMillis(50);
+        scheduler.advanceTime(Duration.ofMillis(400));
+        assertThat(service.isContended()).as("after a short pause").isFalse();
+        scheduler.advanceTime(Duration.ofMillis(600));
+        assertThat(service.isContended()).isTrue();
+
+        latency = () -> Duration.ofMillis(30);
+        scheduler.advanceTime(Duration.ofSeconds(1));
+        assertThat(service.isContended()).isFalse();
     }
 
     @Test
@@ -122,7 +145,7 @@ class ClusterMetadataServiceTest implements ClusterMetadataService.BrokerLister 
             scheduler.schedule(Duration.ofSeconds(10), onFailure);
         } else {
             scheduler.schedule(
-                    latency.get(),
+                    latency.get().plusMillis(node.port() == slowPort ? 100 : 0),
                     () -> onResult.accept(List.copyOf(node.port() == stalePort ? brokers : listedBrokers)));
         }
     }

@@ -55,6 +55,18 @@ class ImportDelayTest extends PositionScenario {
         assertThat(checkBesideStalledShard(monitor, 16, 22)).isTrue();
     }
 
+    @Test
+    void minorityOfLateShardsDoesNotCount() {
+        long nowNanos = SECONDS.toNanos(8);
+        Map<Integer, Long> translatedNanos = Map.of(0, 0L, 1, nowNanos, 2, nowNanos, 3, nowNanos);
+        ImportDelayMonitor monitor = new ImportDelayMonitor();
+
+        assertThat(monitor.checkShards(translatedNanos, Set.of(), nowNanos, nowNanos))
+                .isFalse();
+        assertThat(monitor.checkShards(translatedNanos, Set.of(1), nowNanos, nowNanos))
+                .isTrue();
+    }
+
     private static boolean checkBesideStalledShard(ImportDelayMonitor monitor, int translatedSeconds, int nowSeconds) {
         long nowNanos = SECONDS.toNanos(nowSeconds);
         return monitor.checkShards(

@@ -23,7 +23,8 @@ public final class ImportDelayMonitor {
     private final Map<Integer, Progress> progressByShard = new HashMap<>();
 
     /**
-     * Returns whether a shard is behind: too old, or unable to send all of its commits.
+     * Returns whether a shard awaits its first import, or half of them are too old or unable to send all of their commits.
+     * Load delays all shards, whereas a slow broker or group delays a few.
      *
      * @param translatedNanosByShard for each assigned shard, the time before which all of the site's commits are translated
      * @param overloadedShards the shards whose last transaction left commits unsent, which shows an overload before the age does
@@ -44,9 +45,19 @@ public final class ImportDelayMonitor {
                 shard,
                 new Progress(translatedNanos, nowNanos),
                 (previous, current) -> current.translatedNanos() > previous.translatedNanos() ? current : previous));
-        return progressByShard.entrySet().stream()
-                .filter(entry -> nowNanos - entry.getValue().advancedNanos() < STALL_TIMEOUT_NANOS)
-                .anyMatch(entry -> entry.getValue().translatedNanos() < thresholdNanos
-                        || overloadedShards.contains(entry.getKey()));
+        int lateCount = 0;
+        for (Map.Entry<Integer, Progress> entry : progressByShard.entrySet()) {
+            Progress progress = entry.getValue();
+            if (nowNanos - progress.advancedNanos() >= STALL_TIMEOUT_NANOS) {
+                continue;
+            }
+            if (progress.translatedNanos() == NOT_IMPORTED) {
+                return true;
+            }
+            if (progress.translatedNanos() < thresholdNanos || overloadedShards.contains(entry.getKey())) {
+                lateCount++;
+            }
+        }
+        return lateCount > 0 && 2 * lateCount >= progressByShard.size();
     }
 }
