@@ -6,6 +6,7 @@ import io.sitemirror.worker.feed.PackedRecords;
 import io.sitemirror.worker.feed.RecordBlock;
 import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.worker.kafka.ProducerIdentity;
+import io.sitemirror.worker.kafka.RawHeader;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.kafka.fetch.RecordIterator;
@@ -13,8 +14,8 @@ import io.sitemirror.worker.kafka.produce.ProduceBatch;
 import io.sitemirror.worker.offsetsync.map.GapHeader;
 import io.sitemirror.worker.sink.fence.PendingRecords;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.header.Header;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** The consecutive records that will form one batch. */
 final class RecordSelection implements PendingRecords {
     private static final String NO_CODEC = "none";
+    private static final byte[] ORIGIN_HEADER_KEY = OriginHeader.KEY.getBytes(StandardCharsets.UTF_8);
     private static final int MIN_BOUNDARY_COUNT = 200;
     private static final int MIN_FULL_BATCH_BOUNDARY_COUNT = 8;
     /** Key, value and their lengths, plus one byte each by which the header count and record length can grow. */
@@ -201,13 +203,14 @@ final class RecordSelection implements PendingRecords {
 
     private void encodeRecord(OriginRecord record, ProduceBatch.Builder batch) {
         int originCount = record.headers().length;
-        Header[] headers = Arrays.copyOf(record.headers(), originCount + (encodedGaps == null ? 1 : 2), Header[].class);
+        Header[] headers = new Header[originCount + (encodedGaps == null ? 1 : 2)];
+        System.arraycopy(record.headers(), 0, headers, 0, originCount);
         byte[] originValue = new OriginHeader(topicId, record.leaderEpoch(), record.offset()).encode();
         if (encodedGaps != null) {
             headers[originCount] =
                     ProduceBatch.createHeader(GapHeader.KEY, GapHeader.createValue(originValue, encodedGaps));
         }
-        headers[headers.length - 1] = ProduceBatch.createHeader(OriginHeader.KEY, originValue);
+        headers[headers.length - 1] = new RawHeader(ORIGIN_HEADER_KEY, originValue);
         batch.addRecord(record.timestamp(), record.key(), record.value(), headers);
     }
 }

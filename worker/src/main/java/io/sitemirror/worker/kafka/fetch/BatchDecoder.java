@@ -6,9 +6,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.header.Header;
-import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -27,32 +27,43 @@ public final class BatchDecoder implements RecordIterator {
     /** The largest size of a record's attributes, timestamp delta and offset delta. */
     private static final int MAX_PREFIX_SIZE = 16;
 
-    private final DefaultRecordBatch batch;
-    private final ByteBuffer storedRecords;
+    private final BatchHeader batch;
     private final @Nullable InputStream decompressor;
     private final long firstOffset;
     private final RecordSizeLimit limit;
     private int remainingCount;
     private long nextOffset;
 
+    /** The batch, or the current record of a compressed one. {@link #view} wraps it. */
+    private byte[] bytes;
+
+    private ByteBuffer view;
+    private int index = BatchHeader.SIZE;
+
+    /** The end of the current record, or of the batch between two records. */
+    private int end;
+
     private BatchDecoder(byte[] bytes, long firstOffset, BufferSupplier buffers, RecordSizeLimit limit) {
         this.firstOffset = firstOffset;
         this.limit = limit;
-        batch = (DefaultRecordBatch) wrapBatch(bytes);
-        storedRecords = ByteBuffer.wrap(bytes).position(DefaultRecordBatch.RECORD_BATCH_OVERHEAD);
-        remainingCount = batch.countOrNull();
-        nextOffset = batch.baseOffset();
-        decompressor = batch.isCompressed() && remainingCount > 0 ? batch.recordInputStream(buffers) : null;
+        this.bytes = bytes;
+        view = ByteBuffer.wrap(bytes);
+        batch = new BatchHeader(bytes);
+        remainingCount = batch.getRecordCount();
+        nextOffset = batch.getBaseOffset();
+        decompressor = batch.getCodec() != CompressionType.NONE && remainingCount > 0
+                ? ((DefaultRecordBatch) wrapBatch(bytes)).recordInputStream(buffers)
+                : null;
     }
 
     /** Opens the records from {@code firstOffset} on of the batch in {@code bytes}, which has any message format. */
     public static RecordIterator openBatch(
             byte[] bytes, long firstOffset, BufferSupplier buffers, RecordSizeLimit limit) {
-        RecordBatch batch = wrapBatch(bytes);
-        if (batch.magic() < RecordBatch.MAGIC_VALUE_V2) {
-            return LegacyBatchDecoder.openBatch(batch, firstOffset, buffers, limit);
+        BatchHeader header = new BatchHeader(bytes);
+        if (!header.hasCurrentFormat()) {
+            return LegacyBatchDecoder.openBatch(wrapBatch(bytes), firstOffset, buffers, limit);
         }
-        boolean zstd = batch.compressionType() == CompressionType.ZSTD;
+        boolean zstd = header.getCodec() == CompressionType.ZSTD;
         return new BatchDecoder(zstd ? BatchDecompressor.decompressIfSmall(bytes) : bytes, firstOffset, buffers, limit);
     }
 
@@ -66,9 +77,8 @@ public final class BatchDecoder implements RecordIterator {
             while (remainingCount > 0) {
                 remainingCount--;
                 LogRecord record = readRecord();
-                if (remainingCount == 0
-                        && (decompressor == null ? storedRecords.hasRemaining() : decompressor.read() >= 0)) {
-                    throw new IOException("it has more records than its count of " + batch.countOrNull());
+                if (remainingCount == 0 && (decompressor == null ? index < bytes.length : decompressor.read() >= 0)) {
+                    throw new IOException("it has more records than its count of " + batch.getRecordCount());
                 }
                 if (record != null) {
                     return record;
@@ -76,7 +86,7 @@ public final class BatchDecoder implements RecordIterator {
             }
             return null;
         } catch (IOException | BufferUnderflowException | IllegalArgumentException | IndexOutOfBoundsException e) {
-            throw new InvalidRecordException("The batch at offset " + batch.baseOffset() + " is malformed: " + e, e);
+            throw new InvalidRecordException("The batch at offset " + batch.getBaseOffset() + " is malformed: " + e, e);
         }
     }
 
@@ -87,29 +97,31 @@ public final class BatchDecoder implements RecordIterator {
 
     /** Returns null for a record before {@link #firstOffset}, which may have any size. */
     private @Nullable LogRecord readRecord() throws IOException {
-        int size = decompressor == null ? ByteUtils.readVarint(storedRecords) : ByteUtils.readVarint(decompressor);
-        ByteBuffer body = readBody(size > limit.maxSize() ? MAX_PREFIX_SIZE : size);
-        int unreadSize = size - body.remaining();
-        body.get(); // The attributes are unused.
-        long createTime = batch.baseTimestamp() + ByteUtils.readVarlong(body);
-        long offset = assignOffset(ByteUtils.readVarint(body));
+        int size = decompressor == null ? openStoredRecord() : decompressRecord(decompressor);
+        int unreadSize = size - (end - index);
+        takeBytes(1); // The attributes are unused.
+        long createTime = batch.getBaseTimestamp() + readVarlong();
+        long offset = assignOffset(readVarint());
         if (offset < firstOffset) {
-            skipBytes(unreadSize);
+            index = end;
+            if (decompressor != null) {
+                decompressor.skipNBytes(unreadSize);
+            }
             return null;
         }
         limit.checkSize(offset, size);
-        ByteBuffer key = readField(body);
-        ByteBuffer value = readField(body);
-        int headerCount = ByteUtils.readVarint(body);
-        if (headerCount < 0 || headerCount > body.remaining()) {
+        ByteBuffer key = readField();
+        ByteBuffer value = readField();
+        int headerCount = readVarint();
+        if (headerCount < 0 || headerCount > end - index) {
             throw new IOException("the record at offset " + offset + " has a header count of " + headerCount);
         }
         limit.checkSize(offset, size + (long) headerCount * RecordSizeLimit.HEADER_OVERHEAD);
-        Header[] headers = readHeaders(body, headerCount);
-        if (body.hasRemaining()) {
-            throw new IOException("the record at offset " + offset + " has " + body.remaining() + " surplus bytes");
+        Header[] headers = headerCount == 0 ? Record.EMPTY_HEADERS : readHeaders(headerCount);
+        if (index < end) {
+            throw new IOException("the record at offset " + offset + " has " + (end - index) + " surplus bytes");
         }
-        long timestamp = batch.timestampType() == TimestampType.LOG_APPEND_TIME ? batch.maxTimestamp() : createTime;
+        long timestamp = batch.hasLogAppendTime() ? batch.getMaxTimestamp() : createTime;
         return new LogRecord(offset, timestamp, key, value, headers);
     }
 
@@ -118,54 +130,91 @@ public final class BatchDecoder implements RecordIterator {
      * nearest offset that follows the previous record and leaves one in the batch for each remaining record.
      */
     private long assignOffset(int offsetDelta) throws IOException {
-        long maxOffset = batch.lastOffset() - remainingCount;
+        long maxOffset = batch.getLastOffset() - remainingCount;
         if (nextOffset > maxOffset) {
-            throw new IOException("it has fewer offsets than its " + batch.countOrNull() + " records");
+            throw new IOException("it has fewer offsets than its " + batch.getRecordCount() + " records");
         }
-        long offset = Math.max(nextOffset, Math.min(batch.baseOffset() + offsetDelta, maxOffset));
+        long offset = Math.max(nextOffset, Math.min(batch.getBaseOffset() + offsetDelta, maxOffset));
         nextOffset = offset + 1;
         return offset;
     }
 
-    private ByteBuffer readBody(int size) throws IOException {
-        if (decompressor == null) {
-            return sliceBytes(storedRecords, size);
+    /** Returns the size of the next record. */
+    private int openStoredRecord() throws IOException {
+        end = bytes.length;
+        int size = readVarint();
+        int start = takeBytes(size);
+        end = index;
+        index = start;
+        return size;
+    }
+
+    /** Returns the size of the next record. Of one above the limit, it decompresses only the prefix. */
+    private int decompressRecord(InputStream input) throws IOException {
+        int size = ByteUtils.readVarint(input);
+        if (size < 0) {
+            throw new IOException("a record has the size " + size);
         }
-        ByteBuffer body = ByteBuffer.allocate(size);
-        if (Utils.readFully(decompressor, body) < size) {
+        bytes = new byte[size > limit.maxSize() ? MAX_PREFIX_SIZE : size];
+        if (input.readNBytes(bytes, 0, bytes.length) < bytes.length) {
             throw new EOFException("a record of " + size + " bytes is truncated");
         }
-        return body.flip();
+        view = ByteBuffer.wrap(bytes);
+        index = 0;
+        end = bytes.length;
+        return size;
     }
 
-    private void skipBytes(int size) throws IOException {
-        if (decompressor == null) {
-            sliceBytes(storedRecords, size);
-        } else {
-            decompressor.skipNBytes(size);
-        }
-    }
-
-    private static Header[] readHeaders(ByteBuffer body, int headerCount) throws IOException {
-        Header[] headers = headerCount == 0 ? Record.EMPTY_HEADERS : new Header[headerCount];
-        for (int index = 0; index < headerCount; index++) {
-            ByteBuffer key = readField(body);
+    private Header[] readHeaders(int headerCount) throws IOException {
+        Header[] headers = new Header[headerCount];
+        for (int headerIndex = 0; headerIndex < headerCount; headerIndex++) {
+            byte[] key = copyField();
             if (key == null) {
-                throw new IOException("header " + index + " of a record has no key");
+                throw new IOException("header " + headerIndex + " of a record has no key");
             }
-            headers[index] = new RawHeader(Utils.toArray(key), Utils.toNullableArray(readField(body)));
+            headers[headerIndex] = new RawHeader(key, copyField());
         }
         return headers;
     }
 
-    private static @Nullable ByteBuffer readField(ByteBuffer body) {
-        int size = ByteUtils.readVarint(body);
-        return size < 0 ? null : sliceBytes(body, size);
+    private @Nullable ByteBuffer readField() throws IOException {
+        int size = readVarint();
+        return size < 0 ? null : view.slice(takeBytes(size), size);
     }
 
-    private static ByteBuffer sliceBytes(ByteBuffer source, int size) {
-        ByteBuffer slice = source.slice(source.position(), size);
-        source.position(source.position() + size);
-        return slice;
+    private byte @Nullable [] copyField() throws IOException {
+        int size = readVarint();
+        return size < 0 ? null : Arrays.copyOfRange(bytes, takeBytes(size), index);
+    }
+
+    /** Returns the index of the next {@code count} bytes, and skips them. */
+    private int takeBytes(int count) throws IOException {
+        if (count < 0 || count > end - index) {
+            throw new EOFException("a field has " + count + " bytes, but " + (end - index) + " remain");
+        }
+        index += count;
+        return index - count;
+    }
+
+    private int readVarint() throws IOException {
+        int bits = (int) readUnsigned(Integer.SIZE);
+        return (bits >>> 1) ^ -(bits & 1);
+    }
+
+    private long readVarlong() throws IOException {
+        long bits = readUnsigned(Long.SIZE);
+        return (bits >>> 1) ^ -(bits & 1);
+    }
+
+    private long readUnsigned(int bitCount) throws IOException {
+        long bits = 0;
+        for (int shift = 0; shift < bitCount && index < end; shift += 7) {
+            byte digit = bytes[index++];
+            bits |= (digit & 0x7FL) << shift;
+            if (digit >= 0) {
+                return bits;
+            }
+        }
+        throw new IOException("an integer is truncated or has more than " + bitCount + " bits");
     }
 }

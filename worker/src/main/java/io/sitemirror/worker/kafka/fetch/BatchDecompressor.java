@@ -4,7 +4,6 @@ import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.Records;
 
 /**
@@ -13,14 +12,9 @@ import org.apache.kafka.common.record.internal.Records;
  */
 final class BatchDecompressor {
     private static final ThreadLocal<BatchDecompressor> INSTANCE = ThreadLocal.withInitial(BatchDecompressor::new);
-    private static final int HEADER_SIZE = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
+    private static final int HEADER_SIZE = BatchHeader.SIZE;
     private static final int MAX_COMPRESSED_SIZE = 16 << 10;
     private static final int MAX_DECOMPRESSED_SIZE = 256 << 10;
-
-    /** The low byte of the attributes, which follow the checksum. */
-    private static final int CODEC_INDEX = DefaultRecordBatch.CRC_OFFSET + Integer.BYTES + 1;
-
-    private static final int CODEC_MASK = 0x07;
 
     private final ZstdDecompressCtx zstd = new ZstdDecompressCtx();
     private final byte[] output = new byte[MAX_DECOMPRESSED_SIZE];
@@ -44,7 +38,7 @@ final class BatchDecompressor {
             return batch;
         }
         System.arraycopy(batch, 0, output, 0, HEADER_SIZE);
-        output[CODEC_INDEX] = (byte) (output[CODEC_INDEX] & ~CODEC_MASK);
+        output[BatchHeader.ATTRIBUTES_INDEX] = (byte) (output[BatchHeader.ATTRIBUTES_INDEX] & ~BatchHeader.CODEC_MASK);
         ByteBuffer.wrap(output).putInt(Records.SIZE_OFFSET, HEADER_SIZE + size - Records.LOG_OVERHEAD);
         return Arrays.copyOf(output, HEADER_SIZE + size);
     }

@@ -14,7 +14,9 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.record.internal.Records;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.jspecify.annotations.Nullable;
@@ -34,12 +36,7 @@ final class FetchedPartition {
         this.data = data;
         this.fetchPosition = fetchPosition;
         try {
-            for (RecordBatch batch : FetchResponse.recordsOrFail(data).batches()) {
-                batch.ensureValid();
-                if (batch.lastOffset() >= fetchPosition.offset()) {
-                    addBatch(batch, buffers);
-                }
-            }
+            addBatches(((MemoryRecords) FetchResponse.recordsOrFail(data)).buffer(), buffers);
         } catch (KafkaException e) {
             // The valid prefix is delivered; the next fetch starts at the corrupt batch.
             corruption = batches.isEmpty() ? e : null;
@@ -102,7 +99,53 @@ final class FetchedPartition {
         return new LogPosition(batch.leaderEpoch(), batch.lastOffset() + 1);
     }
 
-    private void addBatch(RecordBatch batch, BufferSupplier buffers) {
+    /** Kafka's classes parse markers and old formats, report corruption, and end the loop at a truncated batch. */
+    private void addBatches(ByteBuffer records, BufferSupplier buffers) {
+        int index = records.position();
+        while (records.limit() - index >= Records.LOG_OVERHEAD) {
+            int remainingSize = records.limit() - index;
+            long size = (long) Records.LOG_OVERHEAD + records.getInt(index + Records.SIZE_OFFSET);
+            // A copy, so that a batch that waits in a queue retains its own size and not the whole response.
+            byte[] bytes = new byte[size < 0 || size > remainingSize ? 0 : (int) size];
+            records.get(index, bytes);
+            BatchHeader header = new BatchHeader(bytes);
+            if (header.hasCurrentFormat() && !header.isControlBatch() && header.hasValidChecksum()) {
+                if (header.getLastOffset() >= fetchPosition.offset()) {
+                    addDataBatch(header, buffers);
+                }
+            } else {
+                RecordBatch batch = MemoryRecords.readableRecords(records.slice(index, remainingSize))
+                        .firstBatch();
+                if (batch == null) {
+                    return;
+                }
+                batch.ensureValid();
+                if (batch.lastOffset() >= fetchPosition.offset()) {
+                    addMarkerOrLegacyBatch(batch, bytes, buffers);
+                }
+            }
+            index += bytes.length;
+        }
+    }
+
+    private void addDataBatch(BatchHeader header, BufferSupplier buffers) {
+        byte[] bytes = header.bytes();
+        long firstOffset = fetchPosition.offset();
+        batches.add(new LogBatch(
+                header.getBaseOffset(),
+                header.getLastOffset(),
+                header.getLeaderEpoch(),
+                header.getProducerId(),
+                header.getProducerEpoch(),
+                header.getBaseSequence(),
+                header.isTransactional() ? LogBatch.Kind.TRANSACTIONAL : LogBatch.Kind.NON_TRANSACTIONAL,
+                header.getCodec().name,
+                bytes.length,
+                header.getMaxTimestamp(),
+                () -> BatchDecoder.openBatch(bytes, firstOffset, buffers, RecordSizeLimit.DEFAULT)));
+    }
+
+    private void addMarkerOrLegacyBatch(RecordBatch batch, byte[] bytes, BufferSupplier buffers) {
         LogBatch.Kind kind = batch.isTransactional() ? LogBatch.Kind.TRANSACTIONAL : LogBatch.Kind.NON_TRANSACTIONAL;
         long firstOffset = fetchPosition.offset();
         Supplier<RecordIterator> records = () -> RecordIterator.of(List.of());
@@ -115,9 +158,6 @@ final class FetchedPartition {
                 default -> omittedBatches.set(batches.size());
             }
         } else {
-            // A copy, so that a batch that waits in a queue retains its own size and not the whole response.
-            byte[] bytes = new byte[batch.sizeInBytes()];
-            batch.writeTo(ByteBuffer.wrap(bytes));
             records = () -> BatchDecoder.openBatch(bytes, firstOffset, buffers, RecordSizeLimit.DEFAULT);
         }
         // Kafka finds the base offset of an old format by decompressing the whole batch.

@@ -10,7 +10,6 @@ import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecord;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.RecordBatch;
-import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -71,12 +70,19 @@ public record ProduceBatch(
     }
 
     /** Encodes one batch. Kafka's builder refuses negative timestamps, and alters header keys that are not UTF-8. */
+    @SuppressWarnings("ByteBufferBackingArray") // It checks for an array, and adds its offset.
     public static final class Builder {
         private final ProducerIdentity producer;
         private final int baseSequence;
         private final CompressionType codec;
         private final ByteBuffer buffer;
-        private ByteBuffer output;
+
+        // The batch before compression fills bytes from start to end, and may grow up to limit.
+        private byte[] bytes;
+        private int start;
+        private int end;
+        private int limit;
+
         private int recordCount;
         private long baseTimestamp;
         private long maxTimestamp = RecordBatch.NO_TIMESTAMP;
@@ -97,9 +103,14 @@ public record ProduceBatch(
             this.baseSequence = baseSequence;
             this.codec = CompressionType.forName(codec);
             this.buffer = buffer;
-            output = codec.equals(CompressionType.NONE.name) ? buffer.slice() : BatchCompressor.getInputBuffer();
+            ByteBuffer output =
+                    this.codec == CompressionType.NONE && buffer.hasArray() ? buffer : BatchCompressor.getInputBuffer();
+            bytes = output.array();
+            start = output.arrayOffset() + output.position();
+            end = start;
+            limit = start + output.remaining();
             reserveBytes(HEADER_SIZE);
-            output.position(HEADER_SIZE);
+            end += HEADER_SIZE;
         }
 
         public void addRecord(long timestamp, @Nullable ByteBuffer key, @Nullable ByteBuffer value, Header[] headers) {
@@ -114,28 +125,35 @@ public record ProduceBatch(
                     + getFieldSize(value)
                     + ByteUtils.sizeOfVarint(headers.length);
             for (Header header : headers) {
-                size += getFieldSize(ByteBuffer.wrap(RawHeader.of(header).keyBytes()))
-                        + getFieldSize(Utils.wrapNullable(header.value()));
+                RawHeader raw = RawHeader.of(header);
+                size += getFieldSize(raw.keyBytes()) + getFieldSize(raw.value());
             }
             reserveBytes(ByteUtils.sizeOfVarint(size) + size);
-            ByteUtils.writeVarint(size, output);
-            output.put((byte) 0); // The attributes are unused.
-            ByteUtils.writeVarlong(timestamp - baseTimestamp, output);
-            ByteUtils.writeVarint(recordCount++, output);
+            writeVarlong(size);
+            bytes[end++] = 0; // The attributes are unused.
+            writeVarlong(timestamp - baseTimestamp);
+            writeVarlong(recordCount++);
             writeField(key);
             writeField(value);
-            ByteUtils.writeVarint(headers.length, output);
+            writeVarlong(headers.length);
             for (Header header : headers) {
-                writeField(ByteBuffer.wrap(RawHeader.of(header).keyBytes()));
-                writeField(Utils.wrapNullable(header.value()));
+                RawHeader raw = RawHeader.of(header);
+                writeField(raw.keyBytes());
+                writeField(raw.value());
             }
         }
 
         public ByteBuffer buildBytes() {
-            ByteBuffer batch = codec == CompressionType.NONE
-                    ? output.slice(0, output.position())
-                    : BatchCompressor.compressBatch(
-                            output.slice(HEADER_SIZE, output.position() - HEADER_SIZE), codec, buffer);
+            ByteBuffer batch = ByteBuffer.wrap(bytes).slice(start, end - start);
+            if (codec != CompressionType.NONE) {
+                batch = BatchCompressor.compressBatch(
+                        batch.position(HEADER_SIZE).slice(), codec, buffer);
+            } else if (!buffer.hasArray()) {
+                // One copy of the batch costs less than a checked write per field to a direct buffer.
+                int size = batch.remaining();
+                batch = (size <= buffer.remaining() ? buffer.slice(buffer.position(), size) : ByteBuffer.allocate(size))
+                        .put(0, bytes, start, size);
+            }
             DefaultRecordBatch.writeHeader(
                     batch.duplicate(),
                     0,
@@ -165,17 +183,43 @@ public record ProduceBatch(
             return field == null ? 1 : ByteUtils.sizeOfVarint(field.remaining()) + field.remaining();
         }
 
+        private static int getFieldSize(byte @Nullable [] field) {
+            return field == null ? 1 : ByteUtils.sizeOfVarint(field.length) + field.length;
+        }
+
         private void writeField(@Nullable ByteBuffer field) {
-            ByteUtils.writeVarint(field == null ? -1 : field.remaining(), output);
+            writeVarlong(field == null ? -1 : field.remaining());
             if (field != null) {
-                output.put(field.duplicate());
+                field.get(field.position(), bytes, end, field.remaining());
+                end += field.remaining();
             }
         }
 
+        private void writeField(byte @Nullable [] field) {
+            writeVarlong(field == null ? -1 : field.length);
+            if (field != null) {
+                System.arraycopy(field, 0, bytes, end, field.length);
+                end += field.length;
+            }
+        }
+
+        /** An {@code int} has the same encoding as a varint. */
+        private void writeVarlong(long value) {
+            long bits = (value << 1) ^ (value >> (Long.SIZE - 1));
+            for (; (bits & ~0x7FL) != 0; bits >>>= 7) {
+                bytes[end++] = (byte) (bits | 0x80);
+            }
+            bytes[end++] = (byte) bits;
+        }
+
         private void reserveBytes(int size) {
-            if (output.remaining() < size) {
-                output = ByteBuffer.allocate(Math.max(output.position() + size, 2 * output.capacity()))
-                        .put(output.flip());
+            if (limit - end < size) {
+                byte[] grown = new byte[Math.max(end - start + size, 2 * (limit - start))];
+                System.arraycopy(bytes, start, grown, 0, end - start);
+                bytes = grown;
+                end -= start;
+                start = 0;
+                limit = grown.length;
             }
         }
     }

@@ -69,7 +69,11 @@ public class BatchDecoderFuzzTest {
     @Property(tries = 200)
     void buildsWhatKafkaDecodes(@ForAll long seed, @ForAll CompressionType codec) {
         SimpleRecord[] records = createRecords(new Random(seed));
-        ProduceBatch.Builder builder = createBuilder(codec);
+        int capacity = 1 << (seed & 15);
+        ByteBuffer buffer =
+                (seed & 16) == 0 ? ByteBuffer.allocate(capacity + 3) : ByteBuffer.allocateDirect(capacity + 3);
+        ProduceBatch.Builder builder = new ProduceBatch.Builder(
+                new ProducerIdentity("", 1, (short) 0), 0, codec.name, buffer.slice(3, capacity));
         for (SimpleRecord record : records) {
             builder.addRecord(record.timestamp(), record.key(), record.value(), record.headers());
         }
