@@ -1,5 +1,7 @@
 # Splitting frames
 
+[Columns](columns.md) have replaced the encoder. The last commit that has it is a4c6e600.
+
 ## Problem
 
 At zstd's ratio of 3.9, a recovery cannot be shorter than 0.20 of the outage plus reconnection, which leaves no margin to 0.22.

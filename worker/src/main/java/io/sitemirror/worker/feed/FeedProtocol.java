@@ -33,6 +33,7 @@ public final class FeedProtocol {
     static final int ENCODING_RAW = 0;
     static final int ENCODING_ZSTD_START = 1;
     static final int ENCODING_ZSTD_CONTINUE = 2;
+    static final int FLAG_COLUMNS = 0x10;
     static final int FLAG_NEW_VARIABLE_STREAM = 0x20;
     static final int FLAG_SPLIT = 0x40;
     static final int FLAG_MORE_FRAMES = 0x80;

@@ -1,6 +1,7 @@
 package io.sitemirror.worker.feed;
 
 import io.netty.buffer.ByteBuf;
+import io.sitemirror.worker.feed.column.Rows;
 import io.sitemirror.worker.link.Connection;
 import io.sitemirror.worker.proto.FeedEvent;
 import io.sitemirror.worker.proto.FeedRequest;
@@ -9,7 +10,6 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.IOException;
 import java.net.ProtocolException;
-import java.nio.ByteBuffer;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -91,7 +91,7 @@ final class FeedSession implements PayloadReader.Handler {
 
     void handleFrame(ByteBuf frame) throws IOException {
         hasReceivedFrame = true;
-        ByteBuffer payload = decoder.decodeFrame(frame);
+        Rows payload = decoder.decodeFrame(frame);
         if (payload != null) {
             reader.readPayload(payload, this);
         }
@@ -183,6 +183,7 @@ final class FeedSession implements PayloadReader.Handler {
             }
         }
         request.setVersion(FeedProtocol.VERSION)
+                .setAcceptsColumns(true)
                 .setClockMicros(getClockMicros())
                 .setWindowBytes(window.getSize())
                 .setPositionsBehind(window.isBacklogThrottled())

@@ -2,6 +2,8 @@ package io.sitemirror.worker.feed;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.sitemirror.worker.feed.column.ColumnDecoder;
+import io.sitemirror.worker.feed.column.Rows;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
@@ -10,13 +12,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Reassembles payloads from the frames of one connection. After an exception it can only be closed. */
 final class FrameDecoder implements AutoCloseable {
+    private static final ThreadLocal<ColumnDecoder> COLUMN_DECODER = ThreadLocal.withInitial(ColumnDecoder::new);
+
     private final ZstdDecoder mainDecoder = new ZstdDecoder();
     private final ZstdDecoder variableDecoder = new ZstdDecoder();
     private ByteBuf payload = Unpooled.buffer();
 
-    /** Returns the payload that {@code frame} completes, valid until the next call, or null if more frames follow. */
+    /** Returns the payload that {@code frame} completes, valid until this thread's next call, or null if more frames follow. */
     @Nullable
-    ByteBuffer decodeFrame(ByteBuf frame) throws IOException {
+    Rows decodeFrame(ByteBuf frame) throws IOException {
         if (!frame.isReadable(Integer.BYTES)) {
             throw new ProtocolException("A frame of " + frame.readableBytes() + " bytes is shorter than its header");
         }
@@ -25,7 +29,7 @@ final class FrameDecoder implements AutoCloseable {
                 "decoded frame size",
                 frame.readUnsignedMedium(),
                 Math.min(FeedProtocol.MAX_FRAME_SIZE, FeedProtocol.MAX_PAYLOAD_SIZE - payload.writerIndex()));
-        int encoding = encodingAndFlags & ~FeedProtocol.FLAG_MORE_FRAMES;
+        int encoding = encodingAndFlags & ~(FeedProtocol.FLAG_MORE_FRAMES | FeedProtocol.FLAG_COLUMNS);
         int zstdEncoding = encoding & ~(FeedProtocol.FLAG_SPLIT | FeedProtocol.FLAG_NEW_VARIABLE_STREAM);
         boolean newStream = zstdEncoding == FeedProtocol.ENCODING_ZSTD_START;
         boolean compressed = newStream || zstdEncoding == FeedProtocol.ENCODING_ZSTD_CONTINUE;
@@ -42,7 +46,9 @@ final class FrameDecoder implements AutoCloseable {
         if ((encodingAndFlags & FeedProtocol.FLAG_MORE_FRAMES) != 0) {
             return null;
         }
-        ByteBuffer completePayload = payload.nioBuffer();
+        Rows completePayload = (encodingAndFlags & FeedProtocol.FLAG_COLUMNS) == 0
+                ? new Rows(payload.array(), payload.writerIndex(), null)
+                : COLUMN_DECODER.get().decodeColumns(payload.array(), payload.writerIndex());
         payload = payload.capacity() > FeedProtocol.MAX_RETAINED_BUFFER_SIZE ? Unpooled.buffer() : payload.clear();
         return completePayload;
     }

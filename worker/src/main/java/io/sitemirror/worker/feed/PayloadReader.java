@@ -1,13 +1,17 @@
 package io.sitemirror.worker.feed;
 
 import com.google.protobuf.CodedInputStream;
+import io.sitemirror.worker.feed.column.Rows;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.kafka.fetch.RecordSizeLimit;
 import io.sitemirror.worker.proto.FeedEvent;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import it.unimi.dsi.fastutil.ints.IntIterator;
 import java.io.IOException;
 import java.net.ProtocolException;
-import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Parses the payloads of one connection. Every allocation is first charged to the block's bounded credit. Blocks own
@@ -34,82 +38,104 @@ final class PayloadReader {
 
     private final PackedRecords.Builder records = new PackedRecords.Builder();
 
+    private byte[] bytes = ByteArrays.EMPTY_ARRAY;
+    private int index;
+    private int end;
+    private @Nullable IntIterator valueSizes;
     private long previousTimestamp;
     private long previousValueSizeCode;
     private int blockCredit;
     private int blockStart;
 
-    void readPayload(ByteBuffer payload, Handler handler) throws IOException {
-        CodedInputStream input = CodedInputStream.newInstance(payload);
-        while (!input.isAtEnd()) {
-            long streamId = readUnsigned(input);
+    void readPayload(Rows payload, Handler handler) throws IOException {
+        bytes = payload.bytes();
+        index = 0;
+        end = payload.size();
+        valueSizes = payload.valueSizes();
+        while (index < end) {
+            long streamId = readUnsigned();
             if (streamId == FeedProtocol.EVENT_TAG) {
-                int size = (int) checkRange("event size", readUnsigned(input), MAX_EVENT_SIZE);
-                handler.onEvent(FeedEvent.parseFrom(input.readRawBytes(size)));
+                int size = (int) checkRange("event size", readUnsigned(), MAX_EVENT_SIZE);
+                handler.onEvent(FeedEvent.parser().parseFrom(bytes, takeBytes(size), size));
             } else {
-                handler.onBlock(readBlock(streamId, input, payload));
+                handler.onBlock(readBlock(streamId));
             }
         }
+        bytes = ByteArrays.EMPTY_ARRAY;
     }
 
-    private Block readBlock(long streamId, CodedInputStream input, ByteBuffer payload) throws IOException {
-        blockStart = input.getTotalBytesRead();
+    private Block readBlock(long streamId) throws IOException {
+        blockStart = index;
         blockCredit = FeedProtocol.BLOCK_OVERHEAD;
-        long nextOffset = skipOffsets(0, readUnsigned(input));
-        int leaderEpoch = checkLeaderEpoch(readSigned(input));
+        long nextOffset = skipOffsets(0, readUnsigned());
+        int leaderEpoch = checkLeaderEpoch(readSigned());
         LogPosition start = new LogPosition(leaderEpoch, nextOffset);
         String codec =
-                FeedProtocol.CODECS.get((int) checkRange("codec", readUnsigned(input), FeedProtocol.CODECS.size() - 1));
+                FeedProtocol.CODECS.get((int) checkRange("codec", readUnsigned(), FeedProtocol.CODECS.size() - 1));
 
-        long tag = readUnsigned(input);
+        long tag = readUnsigned();
         while (tag != FeedProtocol.TAG_END_OF_LOG && tag != FeedProtocol.TAG_END_OF_BLOCK) {
             if (tag == FeedProtocol.TAG_LEADER_EPOCH) {
-                leaderEpoch = checkLeaderEpoch(readSigned(input));
+                leaderEpoch = checkLeaderEpoch(readSigned());
             } else if (tag == FeedProtocol.TAG_OFFSET_GAP) {
-                nextOffset = skipOffsets(nextOffset, readUnsigned(input));
+                nextOffset = skipOffsets(nextOffset, readUnsigned());
             } else {
-                readRecord(tag - FeedProtocol.TAG_RECORD, nextOffset, leaderEpoch, input);
+                readRecord(tag - FeedProtocol.TAG_RECORD, nextOffset, leaderEpoch);
                 nextOffset = skipOffsets(nextOffset, 1);
             }
-            tag = readUnsigned(input);
+            tag = readUnsigned();
         }
-        long endOffset = tag == FeedProtocol.TAG_END_OF_LOG ? nextOffset : skipOffsets(nextOffset, readUnsigned(input));
-        byte[] bytes = new byte[input.getTotalBytesRead() - blockStart];
-        payload.get(payload.position() + blockStart, bytes);
+        long endOffset = tag == FeedProtocol.TAG_END_OF_LOG ? nextOffset : skipOffsets(nextOffset, readUnsigned());
         return new Block(
                 streamId,
                 start,
                 codec,
-                records.build(bytes),
+                records.build(Arrays.copyOfRange(bytes, blockStart, index)),
                 new LogPosition(leaderEpoch, nextOffset),
                 endOffset,
                 blockCredit);
     }
 
-    private void readRecord(long attributes, long offset, int leaderEpoch, CodedInputStream input) throws IOException {
+    private void readRecord(long attributes, long offset, int leaderEpoch) throws IOException {
         chargeCredit(RecordSizeLimit.RECORD_OVERHEAD);
-        previousTimestamp += readSigned(input);
-        previousValueSizeCode += readSigned(input);
-        long keySpan = readNullableSpan(attributes >>> 1, input);
-        long valueSpan = readNullableSpan(previousValueSizeCode, input);
-        long headerCount =
-                (attributes & 1) == 0 ? 0 : checkRange("header count", readUnsigned(input), Integer.MAX_VALUE);
+        previousTimestamp += readSigned();
+        previousValueSizeCode = readValueSizeCode();
+        long keySpan = readNullableSpan(attributes >>> 1);
+        long valueSpan = readNullableSpan(previousValueSizeCode);
+        long headerCount = (attributes & 1) == 0 ? 0 : checkRange("header count", readUnsigned(), Integer.MAX_VALUE);
         chargeCredit(headerCount * RecordSizeLimit.HEADER_OVERHEAD);
-        for (long index = 0; index < headerCount; index++) {
-            long headerKeySpan = readSpan(readUnsigned(input), input);
-            records.addHeader(headerKeySpan, readNullableSpan(readUnsigned(input), input));
+        for (long headerIndex = 0; headerIndex < headerCount; headerIndex++) {
+            long headerKeySpan = readSpan(readUnsigned());
+            records.addHeader(headerKeySpan, readNullableSpan(readUnsigned()));
         }
         records.addRecord(offset, leaderEpoch, previousTimestamp, keySpan, valueSpan);
     }
 
-    private long readNullableSpan(long sizeCode, CodedInputStream input) throws IOException {
-        return sizeCode == 0 ? PackedRecords.NULL_SPAN : readSpan(sizeCode - 1, input);
+    private long readValueSizeCode() throws ProtocolException {
+        if (valueSizes == null) {
+            return previousValueSizeCode + readSigned();
+        }
+        if (!valueSizes.hasNext()) {
+            throw new ProtocolException("A payload has more records than its columns");
+        }
+        return valueSizes.nextInt() + 1L;
     }
 
-    private long readSpan(long size, CodedInputStream input) throws IOException {
-        int start = input.getTotalBytesRead() - blockStart;
-        input.skipRawBytes(chargeCredit(size));
-        return PackedRecords.createSpan(start, (int) size);
+    private long readNullableSpan(long sizeCode) throws ProtocolException {
+        return sizeCode == 0 ? PackedRecords.NULL_SPAN : readSpan(sizeCode - 1);
+    }
+
+    private long readSpan(long size) throws ProtocolException {
+        return PackedRecords.createSpan(takeBytes(chargeCredit(size)) - blockStart, (int) size);
+    }
+
+    /** Returns the index of the next {@code count} bytes, and skips them. */
+    private int takeBytes(int count) throws ProtocolException {
+        if (count > end - index) {
+            throw new ProtocolException("A payload ends inside a field");
+        }
+        index += count;
+        return index - count;
     }
 
     /** Adds {@code size} to the block's credit and returns it. */
@@ -118,16 +144,16 @@ final class PayloadReader {
         return (int) size;
     }
 
-    private static long readSigned(CodedInputStream input) throws IOException {
-        return CodedInputStream.decodeZigZag64(readUnsigned(input));
+    private long readSigned() throws ProtocolException {
+        return CodedInputStream.decodeZigZag64(readUnsigned());
     }
 
-    private static long readUnsigned(CodedInputStream input) throws IOException {
+    private long readUnsigned() throws ProtocolException {
         long value = 0;
         for (int shift = 0; shift < Long.SIZE; shift += FeedProtocol.DIGIT_BITS) {
             long digit = checkRange(
                     "integer digit",
-                    input.readRawByte() - (long) FeedProtocol.DIGIT_ZERO,
+                    bytes[takeBytes(1)] - (long) FeedProtocol.DIGIT_ZERO,
                     2 * FeedProtocol.DIGIT_CONTINUES - 1);
             value |= (digit & (FeedProtocol.DIGIT_CONTINUES - 1)) << shift;
             if (digit < FeedProtocol.DIGIT_CONTINUES) {

@@ -1,8 +1,6 @@
 package io.sitemirror.worker.feed;
 
 import com.google.protobuf.CodedOutputStream;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.sitemirror.worker.kafka.RawHeader;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
@@ -17,9 +15,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Serializes the blocks and events of one connection. {@link PayloadReader} is its inverse. */
 public final class PayloadWriter {
-    private final ArrayDeque<ByteBuf> freeBuffers = new ArrayDeque<>();
+    private static final int MAX_INTEGER_SIZE = 13;
+
+    private final ArrayDeque<Payload> freePayloads = new ArrayDeque<>();
     private final RecordSizeLimit limit;
-    private ByteBuf buffer = Unpooled.buffer();
+    private Payload payload = new Payload();
     private long previousTimestamp;
     private long previousValueSizeCode;
     private long nextOffset;
@@ -34,26 +34,27 @@ public final class PayloadWriter {
         this.limit = limit;
     }
 
-    /** Returns the serialized bytes that have not been read yet. */
-    public ByteBuf getPayload() {
-        return buffer;
+    public Payload getPayload() {
+        return payload;
     }
 
-    /** Continues in an empty buffer. The previous payload stays valid until {@link #recyclePayload}. */
+    /** Continues in an empty payload. The previous one stays valid until {@link #recyclePayload}. */
     public void beginPayload() {
-        buffer = freeBuffers.isEmpty() ? Unpooled.buffer() : freeBuffers.pop().clear();
+        payload = freePayloads.isEmpty() ? new Payload() : freePayloads.pop();
+        payload.size = 0;
+        payload.records.clear();
     }
 
-    public void recyclePayload(ByteBuf payload) {
-        if (payload.capacity() <= FeedProtocol.MAX_RETAINED_BUFFER_SIZE) {
-            freeBuffers.push(payload);
+    public void recyclePayload(Payload sentPayload) {
+        if (sentPayload.bytes.length <= FeedProtocol.MAX_RETAINED_BUFFER_SIZE) {
+            freePayloads.push(sentPayload);
         }
     }
 
     public void writeEvent(FeedEvent event) {
         writeUnsigned(FeedProtocol.EVENT_TAG);
         writeUnsigned(event.getSerializedSize());
-        buffer.writeBytes(event.toByteArray());
+        writeBytes(ByteBuffer.wrap(event.toByteArray()));
     }
 
     public void beginBlock(long streamId, LogPosition start, String codec) {
@@ -82,12 +83,12 @@ public final class PayloadWriter {
         }
         long credit = record.getHeapSize();
         limit.checkSize(record.offset(), credit);
-        int startIndex = buffer.writerIndex();
+        int startIndex = payload.size;
         try {
             writeFields(record, recordLeaderEpoch);
         } catch (RuntimeException e) {
             // The payload also carries the blocks of other partitions.
-            buffer.writerIndex(startIndex);
+            payload.size = startIndex;
             throw e;
         }
         leaderEpoch = recordLeaderEpoch;
@@ -101,9 +102,13 @@ public final class PayloadWriter {
         writePositionChange(recordLeaderEpoch, record.offset());
         boolean hasHeaders = record.headers().length > 0;
         writeUnsigned(FeedProtocol.TAG_RECORD + 2 * getSizeCode(record.key()) + (hasHeaders ? 1 : 0));
+        int timestampStart = payload.size;
         writeSigned(record.timestamp() - previousTimestamp);
+        int timestampEnd = payload.size;
         writeSigned(getSizeCode(record.value()) - previousValueSizeCode);
+        int keyStart = payload.size;
         writeBytes(record.key());
+        int valueStart = payload.size;
         writeBytes(record.value());
         if (hasHeaders) {
             writeUnsigned(record.headers().length);
@@ -112,10 +117,12 @@ public final class PayloadWriter {
             byte[] key = RawHeader.of(header).keyBytes();
             ByteBuffer value = header.value() == null ? null : ByteBuffer.wrap(header.value());
             writeUnsigned(key.length);
-            buffer.writeBytes(key);
+            writeBytes(ByteBuffer.wrap(key));
             writeUnsigned(getSizeCode(value));
             writeBytes(value);
         }
+        payload.records.addRecord(
+                timestampStart, timestampEnd, keyStart, valueStart, (int) getSizeCode(record.value()) - 1);
     }
 
     /** Returns the position after the current block's last record, or its start if it has none. */
@@ -153,7 +160,8 @@ public final class PayloadWriter {
 
     private void writeBytes(@Nullable ByteBuffer bytes) {
         if (bytes != null) {
-            buffer.writeBytes(bytes.duplicate());
+            bytes.get(bytes.position(), payload.reserveBytes(bytes.remaining()), payload.size, bytes.remaining());
+            payload.size += bytes.remaining();
         }
     }
 
@@ -162,11 +170,13 @@ public final class PayloadWriter {
     }
 
     private void writeUnsigned(long value) {
+        byte[] bytes = payload.reserveBytes(MAX_INTEGER_SIZE);
         long remainingBits = value;
         do {
             int digit = (int) remainingBits & (FeedProtocol.DIGIT_CONTINUES - 1);
             remainingBits >>>= FeedProtocol.DIGIT_BITS;
-            buffer.writeByte(FeedProtocol.DIGIT_ZERO + digit + (remainingBits == 0 ? 0 : FeedProtocol.DIGIT_CONTINUES));
+            bytes[payload.size++] =
+                    (byte) (FeedProtocol.DIGIT_ZERO + digit + (remainingBits == 0 ? 0 : FeedProtocol.DIGIT_CONTINUES));
         } while (remainingBits != 0);
     }
 }

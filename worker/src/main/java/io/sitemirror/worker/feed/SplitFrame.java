@@ -1,24 +1,23 @@
 package io.sitemirror.worker.feed;
 
-import static io.sitemirror.worker.feed.TextWords.FLAGS;
-import static io.sitemirror.worker.feed.TextWords.ONES;
-import static io.sitemirror.worker.feed.TextWords.findNonZeroByte;
-import static io.sitemirror.worker.feed.TextWords.getWord;
-import static io.sitemirror.worker.feed.TextWords.setWord;
+import static io.sitemirror.worker.feed.column.Words.FLAGS;
+import static io.sitemirror.worker.feed.column.Words.ONES;
+import static io.sitemirror.worker.feed.column.Words.findNonZeroByte;
+import static io.sitemirror.worker.feed.column.Words.getWord;
+import static io.sitemirror.worker.feed.column.Words.setWord;
 
 /**
  * One thread's buffers for a frame's text and its four parts: the skeleton, decimal digits, hexadecimal digits and other
  * characters. The skeleton is the text with a placeholder for each character that is in one of the other parts.
  *
- * <p>zstd then finds long matches in the skeleton, and has a Huffman code for each alphabet; see {@code
- * journal/frame-splitting.md}.
+ * <p>Only origins of release 023d4171 send such frames.
  */
 final class SplitFrame {
     static final int SKELETON = 0;
     static final int PART_COUNT = 4;
 
     /** A placeholder has these bits, like no byte of UTF-8. Its part is 1 plus the number of its other bits that are set. */
-    static final long PLACEHOLDER_BITS = 0xFCFCFCFCFCFCFCFCL;
+    private static final long PLACEHOLDER_BITS = 0xFCFCFCFCFCFCFCFCL;
 
     /** Words are read and written up to this far beyond the end of a text. */
     private static final int PADDING_SIZE = 2 * Long.BYTES;
@@ -34,7 +33,7 @@ final class SplitFrame {
         return INSTANCE.get();
     }
 
-    static long flagPlaceholders(long word) {
+    private static long flagPlaceholders(long word) {
         return ((word & ~FLAGS) + ~PLACEHOLDER_BITS + ONES) & word & FLAGS;
     }
 
@@ -46,18 +45,9 @@ final class SplitFrame {
         return parts[partIndex];
     }
 
-    /** Fills the other parts from {@code size} bytes of text and skeleton, and returns the sizes of all parts. */
-    int[] splitText(int size) {
-        return copyVariables(size, true);
-    }
-
     /** Fills the text from {@code size} bytes of skeleton and the other parts, and returns the sizes that it has read. */
     int[] joinText(int size) {
         System.arraycopy(parts[SKELETON], 0, text, 0, size);
-        return copyVariables(size, false);
-    }
-
-    private int[] copyVariables(int size, boolean toParts) {
         int[] partSizes = {size, 0, 0, 0};
         byte[] skeleton = parts[SKELETON];
         setWord(skeleton, size, 0);
@@ -74,21 +64,13 @@ final class SplitFrame {
             byte[] part = parts[partIndex];
             int partSize = partSizes[partIndex];
             for (; word == fullWord; word = getWord(skeleton, index)) {
-                if (toParts) {
-                    setWord(part, partSize, getWord(text, index));
-                } else {
-                    setWord(text, index, getWord(part, partSize));
-                }
+                setWord(text, index, getWord(part, partSize));
                 partSize += Long.BYTES;
                 index += Long.BYTES;
             }
             int length = findNonZeroByte(word ^ fullWord);
-            if (toParts) {
-                setWord(part, partSize, getWord(text, index));
-            } else {
-                setWord(text, index, getWord(part, partSize));
-                setWord(text, index + length, getWord(skeleton, index + length));
-            }
+            setWord(text, index, getWord(part, partSize));
+            setWord(text, index + length, getWord(skeleton, index + length));
             partSizes[partIndex] = partSize + length;
             index += length;
         }

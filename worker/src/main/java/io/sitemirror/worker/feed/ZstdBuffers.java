@@ -4,7 +4,7 @@ import java.nio.ByteBuffer;
 
 /** The direct buffers that zstd's streaming calls require. All connections of a thread share them, so they stay in its CPU cache. */
 record ZstdBuffers(ByteBuffer uncompressed, ByteBuffer compressed) {
-    /** Above the size of all parts of a {@link SplitFrame}, also if zstd expands them. */
+    /** Above the compressed size of a frame, also if zstd expands it. */
     static final int CAPACITY = 2 * FeedProtocol.MAX_FRAME_SIZE + (4 << 10);
 
     private static final ThreadLocal<ZstdBuffers> INSTANCE = ThreadLocal.withInitial(

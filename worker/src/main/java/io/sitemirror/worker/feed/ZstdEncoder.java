@@ -9,33 +9,28 @@ final class ZstdEncoder implements AutoCloseable {
     /** A stream ends before it exceeds its window, because zstd's match finder is slower once its buffer has wrapped. */
     private static final int WINDOW_LOG = 21;
 
-    enum Level {
-        /** Live traffic finds its context outside the CPU cache, so a small hash table saves a fifth of the time. */
-        FASTEST,
-        FAST,
-        MEDIUM,
-        STRONG
-    }
+    /** Live traffic finds its context outside the CPU cache, so a small hash table saves a fifth of the time. */
+    private static final int FAST_HASH_LOG = 13;
+
+    private static final int MAX_HASH_LOG = 18;
 
     private final ZstdCompressCtx context = new ZstdCompressCtx();
-    private Level streamLevel = Level.FAST;
+    private Compression streamCompression = Compression.NONE;
     private int remainingStreamSize;
 
-    /** Starts a new stream if the current one has another level or no room for {@code size} bytes, and returns whether it did. */
-    boolean prepareStream(Level level, int size) {
-        if (level == streamLevel && size < remainingStreamSize) {
+    /** Starts a new stream if the current one has another compression or no room for {@code size} bytes, and returns whether it did. */
+    boolean prepareStream(Compression compression, int size) {
+        if (compression == streamCompression && size < remainingStreamSize) {
             return false;
         }
-        streamLevel = level;
+        streamCompression = compression;
         remainingStreamSize = 1 << WINDOW_LOG;
         context.reset();
-        context.setWindowLog(WINDOW_LOG);
-        // With their default minimum match of 5, levels 2 to 9 can compress JSON events worse than level 1.
-        switch (level) {
-            case FASTEST -> context.setLevel(1).setHashLog(13);
-            case FAST -> context.setLevel(1);
-            case MEDIUM -> context.setLevel(5).setMinMatch(7).setHashLog(16).setSearchLog(4);
-            case STRONG -> context.setLevel(8).setMinMatch(7).setHashLog(16).setSearchLog(3);
+        context.setWindowLog(WINDOW_LOG).setLevel(compression.getZstdLevel());
+        if (compression == Compression.FAST) {
+            context.setHashLog(FAST_HASH_LOG);
+        } else if (compression == Compression.STRONG_COLUMNS) {
+            context.setHashLog(MAX_HASH_LOG);
         }
         return true;
     }

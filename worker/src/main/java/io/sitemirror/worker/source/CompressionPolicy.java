@@ -5,31 +5,33 @@ import it.unimi.dsi.fastutil.objects.Object2LongMap;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.time.Duration;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
- * Selects the compression of each payload of one connection; journal/frame-format.md has the measurements.
+ * Selects the compression of each payload of one connection; journal/frame-format.md and columns.md have the measurements.
  *
- * <p>The link is the limit while the sender waits for it longer than for records, and at least a fifth as long as it
- * encodes. It then uses the compression that samples have shown to be the smallest, and accepts
- * smaller gains while it waits four times as long as it encodes. The topics of a payload that did not
+ * <p>A large payload is sent as columns if samples have shown them to be smaller. The link is the limit while the sender
+ * waits for it longer than for records, and at least a fifth as long as it encodes. The samples then select the zstd
+ * level too, and smaller gains count while the sender waits four times as long as it encodes. The topics of a payload that did not
  * shrink may send a multiple of its size uncompressed before they are compressed again.
  */
 final class CompressionPolicy {
-    /** Other compressions than {@code FAST} start with this much spare time and end with none. */
+    /** Higher levels start with this much spare time and end with none. */
     private static final long MAX_SPARE_NANOS = Duration.ofMillis(300).toNanos();
 
     private static final int IDLE_TIME_WEIGHT = 5;
 
-    /** A sample takes as long as 1.5 MiB of {@code FAST} compression. Its interval doubles up to the maximum. */
-    private static final long MIN_SAMPLE_INTERVAL_BYTES = 1 << 20;
+    /** A sample of all levels takes as long as up to six payloads. Its interval doubles up to the maximum. */
+    private static final long MIN_SAMPLE_INTERVAL_BYTES = 4 << 20;
 
-    private static final long MAX_SAMPLE_INTERVAL_BYTES = 32 << 20;
-    private static final double PREVIOUS_SAMPLES_WEIGHT = 0.75;
+    private static final long MAX_SAMPLE_INTERVAL_BYTES = 128 << 20;
+    private static final double PREVIOUS_SAMPLES_WEIGHT = 0.5;
 
-    /** Smaller payloads understate the gain that a stream's history brings, so they are not sampled. */
-    private static final int MIN_COMPARABLE_SIZE = 64 << 10;
+    /** A smaller payload gains more from the history of the connection's zstd stream than from columns. */
+    private static final int MIN_COLUMNS_SIZE = 128 << 10;
 
     private static final double INCOMPRESSIBLE_SIZE_RATIO = 0.98;
     private static final double RAW_PAYLOAD_FRACTION = 0.9;
@@ -41,53 +43,85 @@ final class CompressionPolicy {
     /**
      * How one payload is encoded.
      *
-     * @param sampleDue whether its first frame is to be measured for {@link #addSample}
+     * @param sampledCompressions those with which it is to be measured for {@link #addSample}
      */
-    record Plan(Compression compression, boolean sampleDue, Object2LongMap<String> sizesByTopic) {}
+    record Plan(Compression compression, Set<Compression> sampledCompressions, Object2LongMap<String> sizesByTopic) {}
 
-    /** A condition under which CPU time is spent on a smaller size, and the compression that it selects. */
-    private static final class Tier {
-        private final int blockedTimeWeight;
-        private final int encodingTimeWeight;
+    /** Selects among some compressions by their recent samples. */
+    private static final class Selector {
+        private final Map<Compression, Double> sampleSizes = new EnumMap<>(Compression.class);
+        private final Set<Compression> candidates;
 
         /** A compression replaces one that takes less CPU only if its samples are smaller by this fraction. */
         private final double minGain;
 
-        private Compression compression = Compression.FAST;
+        private Compression compression = Compression.FAST_COLUMNS;
+        private long sampleIntervalBytes;
+        private long unsampledBytes;
+
+        Selector(Compression strongest, double minGain) {
+            candidates = EnumSet.range(Compression.FAST, strongest);
+            this.minGain = minGain;
+        }
+
+        Plan planPayload(long size, Object2LongMap<String> sizesByTopic) {
+            unsampledBytes += size;
+            return new Plan(
+                    compression, unsampledBytes >= sampleIntervalBytes ? startSample() : Set.of(), sizesByTopic);
+        }
+
+        void addSample(Map<Compression, Integer> sizes) {
+            if (!sizes.keySet().containsAll(candidates)) {
+                return;
+            }
+            double smallestSize = Double.POSITIVE_INFINITY;
+            for (Compression candidate : candidates) {
+                double size = sampleSizes.merge(
+                        candidate,
+                        (double) sizes.getOrDefault(candidate, 0),
+                        (previous, current) -> PREVIOUS_SAMPLES_WEIGHT * previous + current);
+                if (size < (1 - minGain) * smallestSize) {
+                    compression = candidate;
+                    smallestSize = size;
+                }
+            }
+        }
+
+        private Set<Compression> startSample() {
+            unsampledBytes = 0;
+            sampleIntervalBytes =
+                    Math.min(Math.max(MIN_SAMPLE_INTERVAL_BYTES, 2 * sampleIntervalBytes), MAX_SAMPLE_INTERVAL_BYTES);
+            return candidates;
+        }
+    }
+
+    /** A condition under which CPU time is spent on a smaller size. */
+    private static final class Tier {
+        private final int blockedTimeWeight;
+        private final int encodingTimeWeight;
+        private final Selector selector;
         private long spareNanos;
         private boolean active;
 
         Tier(int blockedTimeWeight, int encodingTimeWeight, double minGain) {
             this.blockedTimeWeight = blockedTimeWeight;
             this.encodingTimeWeight = encodingTimeWeight;
-            this.minGain = minGain;
+            selector = new Selector(Compression.STRONG_COLUMNS, minGain);
         }
 
         void addSpareTime(long nanos) {
             spareNanos = Math.max(0, Math.min(spareNanos + nanos, MAX_SPARE_NANOS));
             active = spareNanos == MAX_SPARE_NANOS || (active && spareNanos > 0);
         }
-
-        void selectCompression(Map<Compression, Double> sampleSizes) {
-            double smallestSize = Double.POSITIVE_INFINITY;
-            for (Map.Entry<Compression, Double> entry : sampleSizes.entrySet()) {
-                if (entry.getValue() < (1 - minGain) * smallestSize) {
-                    compression = entry.getKey();
-                    smallestSize = entry.getValue();
-                }
-            }
-        }
     }
 
+    private final Selector unlimitedLink = new Selector(Compression.FAST_COLUMNS, /* minGain= */ 0.15);
     private final Tier limitedLink =
-            new Tier(/* blockedTimeWeight= */ 5, /* encodingTimeWeight= */ 1, /* minGain= */ 0.06);
+            new Tier(/* blockedTimeWeight= */ 5, /* encodingTimeWeight= */ 1, /* minGain= */ 0.04);
     private final Tier idleEncoder =
             new Tier(/* blockedTimeWeight= */ 1, /* encodingTimeWeight= */ 4, /* minGain= */ 0.02);
     private final List<Tier> tiers = List.of(limitedLink, idleEncoder);
     private final Object2LongOpenHashMap<String> rawAllowancesByTopic = new Object2LongOpenHashMap<>();
-    private final Map<Compression, Double> sampleSizes = new EnumMap<>(Compression.class);
-    private long sampleIntervalBytes;
-    private long unsampledBytes;
 
     /** Records that the sender had output that the link did not accept. */
     void addBlockedTime(long nanos) {
@@ -114,19 +148,14 @@ final class CompressionPolicy {
         if (incompressibleSize
                 > (limitedLink.active ? LINK_LIMITED_RAW_PAYLOAD_FRACTION : RAW_PAYLOAD_FRACTION) * payloadSize) {
             sizesByTopic.forEach((topic, size) -> rawAllowancesByTopic.addTo(topic, -size));
-            return new Plan(Compression.NONE, false, sizesByTopic);
+            return new Plan(Compression.NONE, Set.of(), sizesByTopic);
         }
-        if (!limitedLink.active || incompressibleSize > RAW_PAYLOAD_FRACTION * payloadSize) {
-            return new Plan(Compression.FAST, false, sizesByTopic);
+        if (payloadSize < MIN_COLUMNS_SIZE || incompressibleSize > RAW_PAYLOAD_FRACTION * payloadSize) {
+            return new Plan(Compression.FAST, Set.of(), sizesByTopic);
         }
-        unsampledBytes += payloadSize;
-        boolean sampleDue = payloadSize >= MIN_COMPARABLE_SIZE && unsampledBytes >= sampleIntervalBytes;
-        if (sampleDue) {
-            unsampledBytes = 0;
-            sampleIntervalBytes =
-                    Math.min(Math.max(MIN_SAMPLE_INTERVAL_BYTES, 2 * sampleIntervalBytes), MAX_SAMPLE_INTERVAL_BYTES);
-        }
-        return new Plan((idleEncoder.active ? idleEncoder : limitedLink).compression, sampleDue, sizesByTopic);
+        Selector selector =
+                !limitedLink.active ? unlimitedLink : (idleEncoder.active ? idleEncoder : limitedLink).selector;
+        return selector.planPayload(payloadSize, sizesByTopic);
     }
 
     /** Records that {@code size} bytes of the payload of {@code plan} became {@code encodedSize} bytes. */
@@ -144,11 +173,9 @@ final class CompressionPolicy {
         }
     }
 
-    /** Selects the compression for a limited link, given the size of one frame with each compression. */
-    void addSample(Map<Compression, Integer> frameSizes) {
-        frameSizes.forEach((compression, size) -> sampleSizes.merge(
-                compression, (double) size, (previous, current) -> PREVIOUS_SAMPLES_WEIGHT * previous + current));
-        sampleSizes.remove(Compression.NONE);
-        tiers.forEach(tier -> tier.selectCompression(sampleSizes));
+    /** Records the size of one payload with several compressions. */
+    void addSample(Map<Compression, Integer> sizes) {
+        unlimitedLink.addSample(sizes);
+        tiers.forEach(tier -> tier.selector.addSample(sizes));
     }
 }

@@ -3,106 +3,116 @@ package io.sitemirror.worker.source;
 import io.netty.buffer.ByteBuf;
 import io.sitemirror.worker.feed.Compression;
 import io.sitemirror.worker.feed.FrameEncoder;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Encodes the payloads of one connection in order: cheap ones at once, and others on the compression threads while the
- * event loop writes the next.
+ * Encodes the payloads of one connection, and delivers the results in order. Cheap ones are encoded at once and continue
+ * the connection's zstd stream. The others are independent jobs, which run in parallel on the compression threads.
  */
 final class EncodingPipeline {
     /** Bounds what one job adds to a connection's queue. It is a multiple of the frame size. */
-    private static final int MAX_JOB_SIZE = 2 << 20;
+    static final int MAX_JOB_SIZE = 2560 << 10;
 
     /** A smaller payload takes less time to compress than two thread handoffs add to its lag. */
     private static final int MIN_EXPENSIVE_SIZE = 256 << 10;
 
+    private static final ThreadLocal<FrameEncoder> JOB_ENCODER = ThreadLocal.withInitial(FrameEncoder::new);
+
     /** The frames of {@code size} bytes of payload. {@code sampleSizes} is empty unless a sample was due. */
     record Result(int size, List<ByteBuf> frames, Map<Compression, Integer> sampleSizes) {}
 
-    private final FrameEncoder encoder = new FrameEncoder();
-    private final Queue<Runnable> unstartedJobs = new ConcurrentLinkedQueue<>();
-    /** While it is positive, one task of the compression threads owns the encoder. */
-    private final AtomicInteger unencodedJobCount = new AtomicInteger();
+    private static final class Job {
+        private final Consumer<Result> onResult;
+        private @Nullable Result result;
 
-    private final SourceContext context;
-    private int pendingJobCount;
+        Job(Consumer<Result> onResult) {
+            this.onResult = onResult;
+        }
+    }
+
+    private final FrameEncoder streamEncoder = new FrameEncoder();
+    private final Queue<Job> pendingJobs = new ArrayDeque<>();
+    private final Executor eventLoop;
+    private final Executor compressionExecutor;
     private int pendingBytes;
     private boolean closed;
 
-    EncodingPipeline(SourceContext context) {
-        this.context = context;
+    EncodingPipeline(Executor eventLoop, Executor compressionExecutor) {
+        this.eventLoop = eventLoop;
+        this.compressionExecutor = compressionExecutor;
     }
 
     int getPendingJobCount() {
-        return pendingJobCount;
+        return pendingJobs.size();
     }
 
     int getPendingBytes() {
         return pendingBytes;
     }
 
-    /** Reads the next frames' bytes from {@code payload}, which must not change until {@code onResult} runs on the event loop. */
-    void encodeNext(ByteBuf payload, Compression compression, boolean sampleDue, Consumer<Result> onResult) {
-        ByteBuf input = payload.duplicate();
-        int size = Math.min(payload.readableBytes(), MAX_JOB_SIZE);
-        payload.skipBytes(size);
-        boolean cheap =
-                compression == Compression.NONE || (compression == Compression.FAST && size < MIN_EXPENSIVE_SIZE);
-        if (cheap && !sampleDue && pendingJobCount == 0) {
-            onResult.accept(encodeFrames(input, size, compression, false));
+    /** The payload of {@code input} must not change until {@code onResult} runs on the event loop. */
+    void encodeNext(
+            FrameEncoder.Input input,
+            Compression compression,
+            Set<Compression> sampledCompressions,
+            Consumer<Result> onResult) {
+        Job job = new Job(onResult);
+        pendingJobs.add(job);
+        pendingBytes += input.getSize();
+        boolean cheap = compression == Compression.NONE
+                || (compression == Compression.FAST && input.getSize() < MIN_EXPENSIVE_SIZE);
+        if (cheap && sampledCompressions.isEmpty()) {
+            completeJob(job, encodeFrames(streamEncoder, input, compression, sampledCompressions));
             return;
         }
-        pendingJobCount++;
-        pendingBytes += size;
-        unstartedJobs.add(() -> {
-            Result result = encodeFrames(input, size, compression, sampleDue);
-            context.scheduler().execute(() -> completeJob(result, onResult));
+        streamEncoder.discardStream();
+        compressionExecutor.execute(() -> {
+            FrameEncoder encoder = JOB_ENCODER.get();
+            encoder.discardStream();
+            Result result = encodeFrames(encoder, input, compression, sampledCompressions);
+            eventLoop.execute(() -> completeJob(job, result));
         });
-        if (unencodedJobCount.getAndIncrement() == 0) {
-            context.compressionExecutor().execute(this::runNextJob);
-        }
     }
 
     /** Discards the results of pending jobs. */
     void close() {
         closed = true;
-        if (pendingJobCount == 0) {
-            encoder.close();
-        }
+        streamEncoder.close();
+        deliverResults();
     }
 
-    /** Runs one job per task, so that connections take turns on the threads. */
-    private void runNextJob() {
-        unstartedJobs.remove().run();
-        if (unencodedJobCount.decrementAndGet() > 0) {
-            context.compressionExecutor().execute(this::runNextJob);
-        }
+    private static Result encodeFrames(
+            FrameEncoder encoder,
+            FrameEncoder.Input input,
+            Compression compression,
+            Set<Compression> sampledCompressions) {
+        Map<Compression, Integer> sampleSizes =
+                sampledCompressions.isEmpty() ? Map.of() : encoder.measureSizes(input, sampledCompressions);
+        return new Result(input.getSize(), encoder.encodeFrames(input, compression), sampleSizes);
     }
 
-    private Result encodeFrames(ByteBuf input, int size, Compression compression, boolean sampleDue) {
-        Map<Compression, Integer> sampleSizes = sampleDue ? encoder.measureFrameSizes(input) : Map.of();
-        List<ByteBuf> frames = new ArrayList<>();
-        int endIndex = input.readerIndex() + size;
-        while (input.readerIndex() < endIndex) {
-            frames.add(encoder.encodeFrame(input, compression));
-        }
-        return new Result(size, frames, sampleSizes);
+    private void completeJob(Job job, Result result) {
+        job.result = result;
+        deliverResults();
     }
 
-    private void completeJob(Result result, Consumer<Result> onResult) {
-        pendingJobCount--;
-        pendingBytes -= result.size();
-        if (closed) {
-            result.frames().forEach(ByteBuf::release);
-            close();
-        } else {
-            onResult.accept(result);
+    private void deliverResults() {
+        for (Job job = pendingJobs.peek(); job != null && job.result != null; job = pendingJobs.peek()) {
+            Result result = job.result;
+            pendingJobs.remove();
+            pendingBytes -= result.size();
+            if (closed) {
+                result.frames().forEach(ByteBuf::release);
+            } else {
+                job.onResult.accept(result);
+            }
         }
     }
 }

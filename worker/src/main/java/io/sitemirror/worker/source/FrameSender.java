@@ -2,6 +2,8 @@ package io.sitemirror.worker.source;
 
 import io.netty.buffer.ByteBuf;
 import io.sitemirror.worker.feed.FeedProtocol;
+import io.sitemirror.worker.feed.FrameEncoder;
+import io.sitemirror.worker.feed.Payload;
 import io.sitemirror.worker.feed.PayloadWriter;
 import io.sitemirror.worker.link.Connection;
 import io.sitemirror.worker.proto.FeedEvent;
@@ -21,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class FrameSender {
     private static final int MIN_FULL_PAYLOAD_SIZE = 256 << 10;
     private static final int MAX_FULL_PAYLOAD_SIZE = 1200 << 10;
-    private static final int MAX_PENDING_JOB_COUNT = 3;
+    private static final int MAX_PENDING_JOB_COUNT = 4;
 
     /** Payloads shrink if one blocks the connection for longer, because live records wait behind it. */
     private static final Duration MAX_BLOCKED_TIME = Duration.ofMillis(50);
@@ -49,13 +51,21 @@ final class FrameSender {
     private long nextLivePayloadNanos;
 
     private int fullPayloadSize = MIN_FULL_PAYLOAD_SIZE;
+
+    /** Rises while the link waits for the encoder. A limited link gets one large job at a time, which compresses best. */
+    private int maxPendingJobCount = 1;
+
+    /** The end of the writer's payload that no job has taken yet. */
+    private int unassignedBytes;
+
+    private boolean acceptsColumns;
     private long windowBytes;
     private long sentCredit;
     private long releasedCredit;
 
     FrameSender(SourceContext context, Connection connection, Supplier<FeedEvent> heartbeatFactory) {
         scheduler = context.scheduler();
-        pipeline = new EncodingPipeline(context);
+        pipeline = new EncodingPipeline(scheduler, context.compressionExecutor());
         nextLivePayloadNanos = scheduler.getNanoTime();
         activity = new SenderActivity(connection.getPeerSite(), nextLivePayloadNanos);
         this.connection = connection;
@@ -93,6 +103,10 @@ final class FrameSender {
         windowBytes = newWindowBytes;
         releasedCredit = newReleasedCredit;
         scheduleSend();
+    }
+
+    void setAcceptsColumns(boolean accepts) {
+        acceptsColumns = accepts;
     }
 
     BacklogEstimator.StreamBacklog createStreamBacklog() {
@@ -134,8 +148,8 @@ final class FrameSender {
     }
 
     private boolean canStartJob() {
-        return pipeline.getPendingJobCount() < (fullPayloadSize > 2 * MIN_FULL_PAYLOAD_SIZE ? MAX_PENDING_JOB_COUNT : 1)
-                && (writer.getPayload().isReadable() || heartbeatDue || canWriteBlock());
+        return pipeline.getPendingJobCount() < maxPendingJobCount
+                && (unassignedBytes > 0 || heartbeatDue || canWriteBlock());
     }
 
     private boolean canWriteBlock() {
@@ -146,19 +160,25 @@ final class FrameSender {
         sendTimer = null;
         if (canStartJob() && connection.isWritable()) {
             enterState(State.ENCODING);
-            boolean firstJob = !writer.getPayload().isReadable();
+            boolean firstJob = unassignedBytes == 0;
             if (firstJob) {
                 writePayload();
             }
-            ByteBuf payload = writer.getPayload();
-            int remainingSize = payload.readableBytes();
+            Payload payload = writer.getPayload();
+            int start = payload.getSize() - unassignedBytes;
+            int end = start + Math.min(unassignedBytes, EncodingPipeline.MAX_JOB_SIZE);
+            unassignedBytes = payload.getSize() - end;
             CompressionPolicy.Plan plan = payloadPlan;
-            pipeline.encodeNext(payload, plan.compression(), firstJob && plan.sampleDue(), result -> {
-                if (result.size() == remainingSize) {
-                    writer.recyclePayload(payload);
-                }
-                sendFrames(plan, result);
-            });
+            pipeline.encodeNext(
+                    new FrameEncoder.Input(payload, start, end, acceptsColumns),
+                    plan.compression(),
+                    firstJob ? plan.sampledCompressions() : Set.of(),
+                    result -> {
+                        if (end == payload.getSize()) {
+                            writer.recyclePayload(payload);
+                        }
+                        sendFrames(plan, result);
+                    });
         }
         continueSending();
     }
@@ -169,6 +189,9 @@ final class FrameSender {
             encodedSize += frame.readableBytes();
             connection.send(frame);
         }
+        boolean encoderLimited = connection.isWritable() && result.size() > 2 * MIN_FULL_PAYLOAD_SIZE;
+        maxPendingJobCount =
+                Math.max(1, Math.min(MAX_PENDING_JOB_COUNT, maxPendingJobCount + (encoderLimited ? 1 : -1)));
         backlog.addEncodedBytes(encodedSize);
         activity.addSentBytes(result.size(), encodedSize);
         compression.addResult(plan, result.size(), encodedSize);
@@ -179,7 +202,7 @@ final class FrameSender {
     }
 
     private void continueSending() {
-        int unsentBytes = writer.getPayload().readableBytes() + pipeline.getPendingBytes();
+        int unsentBytes = unassignedBytes + pipeline.getPendingBytes();
         connection.reportBacklog(backlog.getEncodedBytes(unsentBytes));
         boolean writable = connection.isWritable();
         if (readyStreams.isEmpty() && unsentBytes == 0) {
@@ -226,23 +249,23 @@ final class FrameSender {
         writer.beginPayload();
         long previousCredit = sentCredit;
         Object2LongOpenHashMap<String> sizesByTopic = new Object2LongOpenHashMap<>();
-        ByteBuf payload = writer.getPayload();
-        while (canWriteBlock() && payload.readableBytes() < fullPayloadSize) {
+        Payload payload = writer.getPayload();
+        while (canWriteBlock() && payload.getSize() < fullPayloadSize) {
             OutboundStream stream = takeNextStream();
-            int previousSize = payload.readableBytes();
+            int previousSize = payload.getSize();
             sentCredit += stream.writeNext(writer);
             if (stream.hasOpenBatch()) {
                 streamsWithOpenBatch.add(stream);
             } else {
                 streamsWithOpenBatch.remove(stream);
             }
-            int blockSize = payload.readableBytes() - previousSize;
+            int blockSize = payload.getSize() - previousSize;
             readyStreams.chargeTurn(blockSize);
             sizesByTopic.addTo(stream.getTopic(), blockSize);
         }
         // Each job waits for two threads, so only large ones fill a fast link from a busy machine. They stay large
         // through a late fetch.
-        int size = payload.readableBytes();
+        int size = payload.getSize();
         if (size >= fullPayloadSize) {
             fullPayloadSize = Math.min(MAX_FULL_PAYLOAD_SIZE, fullPayloadSize * 3 / 2);
         } else if (backlog.getUnwrittenBytes() < fullPayloadSize) {
@@ -255,6 +278,7 @@ final class FrameSender {
             heartbeatDue = false;
             writer.writeEvent(heartbeatFactory.get());
         }
+        unassignedBytes = payload.getSize();
         payloadPlan = compression.planPayload(sizesByTopic);
     }
 }

@@ -58,6 +58,7 @@ final class SourceSession {
         clockOffsetNanos = TimeUnit.MICROSECONDS.toNanos(request.getClockMicros())
                 - context.scheduler().getNanoTime();
         sender.updateWindow(request.getWindowBytes(), request.getReleasedBytes());
+        sender.setAcceptsColumns(request.getAcceptsColumns());
         targetPositionsBehind = request.getPositionsBehind();
         updateThrottle();
         for (long streamId : request.getCancelledStreamIdsList()) {

@@ -2,11 +2,13 @@ package io.sitemirror.worker.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.github.luben.zstd.Zstd;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.sitemirror.worker.feed.column.Rows;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.kafka.fetch.RecordSizeLimit;
@@ -18,6 +20,8 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -58,57 +62,65 @@ class WireFormatTest {
         assertThat(refusedCount).isPositive();
     }
 
-    @Property(tries = 100)
-    void joinsEverySplitText(@ForAll long seed) throws IOException {
-        Random random = new Random(seed);
-        byte[] characters =
-                "/09:`afg@AZ[,{\n \u0080\u00b0\u00fb\u00fc\u00fd\u00fe\u00ff".getBytes(StandardCharsets.ISO_8859_1);
-        // Few distinct characters make shapes repeat.
-        int[] alphabet =
-                random.ints(1 + random.nextInt(8), 0, characters.length).toArray();
-        try (FrameEncoder encoder = new FrameEncoder();
-                FrameDecoder decoder = new FrameDecoder()) {
-            for (int size :
-                    new int[] {FeedProtocol.MAX_FRAME_SIZE, 1, 1 + random.nextInt(20), 1 + random.nextInt(5000)}) {
-                byte[] text = new byte[size];
-                for (int index = 0; index < size; index++) {
-                    text[index] = characters[alphabet[random.nextInt(alphabet.length)]];
-                }
-                ByteBuf frame = encoder.encodeFrame(Unpooled.wrappedBuffer(text), Compression.FAST_SPLIT);
+    @Example
+    void joinsTheSplitFramesOfRelease023d4171() throws IOException {
+        byte[] firstFrame = HexFormat.of()
+                .parseHex(
+                        "610000330000000400000006000000040000003228b52ffd00584c0100140269643d31322c6b3d6131662c6e3d"
+                                + "58592c69643dfcfc2c6b3dfdfdfd2c6e3dffff0100216f3e0128b52ffd005820000033343536300000306265633737200000515a4142");
+        byte[] secondFrame = HexFormat.of()
+                .parseHex(
+                        "420000110000000200000003000000020000000a3c00000869010008100210000037381800003964301000004344");
 
-                assertThat(decoder.decodeFrame(frame)).isEqualTo(ByteBuffer.wrap(text));
-                frame.release();
+        try (FrameDecoder decoder = new FrameDecoder()) {
+            assertThat(decodeText(decoder, firstFrame))
+                    .isEqualTo("id=12,k=a1f,n=XY,id=34,k=0be,n=QZ,id=56,k=c77,n=AB,");
+            assertThat(decodeText(decoder, secondFrame)).isEqualTo("id=78,k=9d0,n=CD,");
+        }
+        Random random = new Random(1);
+        for (int mutationCount = 0; mutationCount < 5000; mutationCount++) {
+            try (FrameDecoder decoder = new FrameDecoder()) {
+                Throwable failure = catchThrowable(
+                        () -> decoder.decodeFrame(Unpooled.wrappedBuffer(mutateFrame(firstFrame, random))));
+
+                assertThat(failure == null || failure instanceof IOException)
+                        .as("%s", failure)
+                        .isTrue();
             }
         }
     }
 
     @Example
-    void splittingShrinksEventsWithUniqueIdentifiers() {
-        Random random = new Random(1);
-        ByteBuf payload = Unpooled.buffer();
-        while (payload.readableBytes() < FeedProtocol.MAX_FRAME_SIZE) {
-            ByteBufUtil.writeAscii(
-                    payload,
-                    "{\"order\":\"" + new UUID(random.nextLong(), random.nextLong()) + "\",\"amount\":"
-                            + random.nextInt(100_000) + "}");
-        }
+    void columnsShrinkEventsWithUniqueIdentifiers() {
         try (FrameEncoder encoder = new FrameEncoder()) {
-            Map<Compression, Integer> sizes = encoder.measureFrameSizes(payload);
+            Map<Compression, Integer> sizes =
+                    encoder.measureSizes(createInput(writeOrders(), true), EnumSet.allOf(Compression.class));
 
-            assertThat(sizes.get(Compression.FAST_SPLIT)).isLessThan(sizes.get(Compression.FAST) * 9 / 10);
+            assertThat(sizes.get(Compression.FAST_COLUMNS)).isLessThan(sizes.get(Compression.FAST) * 8 / 10);
         }
     }
 
     @Example
-    void refusesPartSizesThatDifferFromTheSkeleton() {
+    void sendsOnlyRowsToATargetThatDoesNotAcceptColumns() {
         List<byte[]> frames = new ArrayList<>();
         try (FrameEncoder encoder = new FrameEncoder()) {
-            appendFrames(
-                    encoder,
-                    Unpooled.copiedBuffer("1,2,3,", StandardCharsets.US_ASCII),
-                    Compression.FAST_SPLIT,
-                    frames);
+            appendFrames(encoder, createInput(writeOrders(), false), Compression.STRONG_COLUMNS, frames);
         }
+
+        assertThat(frames)
+                .extracting(frame -> frame[0] & 0xFF)
+                .containsExactly(
+                        FeedProtocol.FLAG_MORE_FRAMES | FeedProtocol.ENCODING_ZSTD_START,
+                        FeedProtocol.ENCODING_ZSTD_CONTINUE);
+    }
+
+    @Example
+    void refusesPartSizesThatDifferFromTheSkeleton() {
+        // "1,2,3," as 023d4171 splits it.
+        List<byte[]> frames = List.of(
+                HexFormat.of()
+                        .parseHex(
+                                "610000060000000200000000000000000000000f28b52ffd0058300000312cfc2cfc2c28b52ffd00581000003233"));
         // The two decimal digits become hexadecimal ones.
         Unpooled.wrappedBuffer(frames.get(0)).setInt(4, 0).setInt(8, 2);
 
@@ -117,7 +129,7 @@ class WireFormatTest {
 
     @Example
     void refusesOutputBeyondTheDeclaredSize() {
-        byte[] frame = encodeFrames(Unpooled.wrappedBuffer(new byte[100_000])).get(0);
+        byte[] frame = encodeFrames(createPayload(new byte[100_000])).get(0);
         Unpooled.wrappedBuffer(frame).setMedium(1, 100);
 
         assertRefused(List.of(frame), "100");
@@ -134,7 +146,7 @@ class WireFormatTest {
 
     @Example
     void refusesAPayloadThatNeverEnds() {
-        List<byte[]> frames = encodeFrames(Unpooled.wrappedBuffer(new byte[3 * FeedProtocol.MAX_FRAME_SIZE]));
+        List<byte[]> frames = encodeFrames(createPayload(new byte[3 * FeedProtocol.MAX_FRAME_SIZE]));
         frames.remove(2);
         while (frames.size() < 100_000) {
             frames.add(frames.get(1));
@@ -148,7 +160,7 @@ class WireFormatTest {
         // Stream 1 with one record that has 2^30 headers.
         byte[] payload = "1000500PPPPPP1".getBytes(StandardCharsets.US_ASCII);
 
-        assertRefused(encodeFrames(Unpooled.wrappedBuffer(payload)), "field size");
+        assertRefused(encodeFrames(createPayload(payload)), "field size");
     }
 
     @Example
@@ -157,12 +169,12 @@ class WireFormatTest {
         Arrays.fill(headers, new RecordHeader("", null));
         PayloadWriter writer = new PayloadWriter();
         writer.beginBlock(1, new LogPosition(2, 7), "none");
-        int size = writer.getPayload().readableBytes();
+        int size = writer.getPayload().getSize();
 
         assertThatThrownBy(() -> writer.writeRecord(new LogRecord(9, 0, null, null, headers), 3))
                 .isInstanceOf(RecordTooLargeException.class)
                 .hasMessageContaining("offset 9");
-        assertThat(writer.getPayload().readableBytes()).isEqualTo(size);
+        assertThat(writer.getPayload().getSize()).isEqualTo(size);
         assertThat(writer.getBlockPosition()).isEqualTo(new LogPosition(2, 7));
     }
 
@@ -182,6 +194,36 @@ class WireFormatTest {
     void refusesPositionsThatCannotBeStored() {
         assertRefused(encodeEmptyBlock(new LogPosition(-2, 0)), "leader epoch");
         assertRefused(encodeEmptyBlock(new LogPosition(0, Long.MAX_VALUE)), "offset");
+    }
+
+    private static Payload writeOrders() {
+        Random random = new Random(1);
+        PayloadWriter writer = new PayloadWriter();
+        writer.beginBlock(1, new LogPosition(0, 0), "none");
+        for (int offset = 0; offset < 2500; offset++) {
+            String order = "{\"order\":\"" + new UUID(random.nextLong(), random.nextLong()) + "\",\"amount\":"
+                    + random.nextInt(100_000) + "}";
+            writer.writeRecord(
+                    new LogRecord(offset, 0, null, StandardCharsets.US_ASCII.encode(order), new Header[0]), 0);
+        }
+        writer.endBlock(writer.getBlockPosition(), 0);
+        return writer.getPayload();
+    }
+
+    private static Payload createPayload(byte[] bytes) {
+        Payload payload = new Payload();
+        payload.bytes = bytes;
+        payload.size = bytes.length;
+        return payload;
+    }
+
+    private static FrameEncoder.Input createInput(Payload payload, boolean acceptsColumns) {
+        return new FrameEncoder.Input(payload, 0, payload.getSize(), acceptsColumns);
+    }
+
+    private static String decodeText(FrameDecoder decoder, byte[] frame) throws IOException {
+        Rows rows = decoder.decodeFrame(Unpooled.wrappedBuffer(frame));
+        return new String(rows.bytes(), 0, rows.size(), StandardCharsets.US_ASCII);
     }
 
     private static List<byte[]> encodeEmptyBlock(LogPosition position) {
@@ -222,11 +264,11 @@ class WireFormatTest {
                 writer.writeEvent(event);
                 entries.add(event);
                 if (random.nextInt(4) == 0) {
-                    encoder.measureFrameSizes(writer.getPayload());
+                    encoder.measureSizes(createInput(writer.getPayload(), true), EnumSet.allOf(Compression.class));
                 }
                 appendFrames(
                         encoder,
-                        writer.getPayload(),
+                        createInput(writer.getPayload(), true),
                         List.of(Compression.values()).get(random.nextInt(Compression.values().length)),
                         frames);
             }
@@ -286,18 +328,17 @@ class WireFormatTest {
         return fields;
     }
 
-    private static List<byte[]> encodeFrames(ByteBuf payload) {
+    private static List<byte[]> encodeFrames(Payload payload) {
         List<byte[]> frames = new ArrayList<>();
         try (FrameEncoder encoder = new FrameEncoder()) {
-            appendFrames(encoder, payload, Compression.FAST, frames);
+            appendFrames(encoder, createInput(payload, true), Compression.FAST, frames);
         }
         return frames;
     }
 
     private static void appendFrames(
-            FrameEncoder encoder, ByteBuf payload, Compression compression, List<byte[]> frames) {
-        while (payload.isReadable()) {
-            ByteBuf frame = encoder.encodeFrame(payload, compression);
+            FrameEncoder encoder, FrameEncoder.Input input, Compression compression, List<byte[]> frames) {
+        for (ByteBuf frame : encoder.encodeFrames(input, compression)) {
             frames.add(ByteBufUtil.getBytes(frame));
             frame.release();
         }
@@ -327,7 +368,7 @@ class WireFormatTest {
         PayloadReader reader = new PayloadReader();
         try (FrameDecoder decoder = new FrameDecoder()) {
             for (byte[] frame : frames) {
-                ByteBuffer payload = decoder.decodeFrame(Unpooled.wrappedBuffer(frame));
+                Rows payload = decoder.decodeFrame(Unpooled.wrappedBuffer(frame));
                 if (payload != null) {
                     reader.readPayload(payload, handler);
                 }

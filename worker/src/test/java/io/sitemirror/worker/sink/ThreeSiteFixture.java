@@ -1,12 +1,14 @@
 package io.sitemirror.worker.sink;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.sitemirror.worker.config.HostPort;
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.coordination.SiteAssignment;
 import io.sitemirror.worker.coordination.WorkerInfo;
+import io.sitemirror.worker.feed.Compression;
+import io.sitemirror.worker.feed.FrameEncoder;
 import io.sitemirror.worker.feed.LinkFeed;
+import io.sitemirror.worker.feed.Payload;
 import io.sitemirror.worker.feed.PayloadWriter;
 import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.link.ConnectionHandler;
@@ -236,10 +238,13 @@ final class ThreeSiteFixture implements AutoCloseable {
                         writer.writeEvent(FeedEvent.newBuilder()
                                 .setHeartbeat(FeedEvent.Heartbeat.getDefaultInstance())
                                 .build());
-                        ByteBuf payload = writer.getPayload();
-                        connection.send(Unpooled.buffer()
-                                .writeInt(payload.readableBytes())
-                                .writeBytes(payload));
+                        Payload payload = writer.getPayload();
+                        try (FrameEncoder encoder = new FrameEncoder()) {
+                            encoder.encodeFrames(
+                                            new FrameEncoder.Input(payload, 0, payload.getSize(), false),
+                                            Compression.NONE)
+                                    .forEach(connection::send);
+                        }
                     }
 
                     @Override

@@ -6,12 +6,13 @@ import io.sitemirror.worker.feed.Compression;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class CompressionPolicyTest {
-    private static final int SIZE = 100_000;
+    private static final int SIZE = 200_000;
     private static final long ONE_SECOND_NANOS = 1_000_000_000;
 
     private final CompressionPolicy policy = new CompressionPolicy();
@@ -30,8 +31,8 @@ class CompressionPolicyTest {
     void compressesOtherTopicsAndMixedPayloads() {
         sendPayload(SIZE, "images");
 
-        assertThat(sendPayload(SIZE / 4, "orders")).isEqualTo(Compression.FAST);
-        assertThat(sendPayload(SIZE + SIZE / 4, "images", "orders")).isEqualTo(Compression.FAST);
+        assertThat(sendPayload(SIZE / 4, "orders")).isEqualTo(Compression.FAST_COLUMNS);
+        assertThat(sendPayload(SIZE + SIZE / 4, "images", "orders")).isEqualTo(Compression.FAST_COLUMNS);
         assertThat(sendPayload(SIZE, "images")).isEqualTo(Compression.NONE);
     }
 
@@ -39,7 +40,7 @@ class CompressionPolicyTest {
     void spendsOnlyBlockedTimeOnStrongCompression() {
         addSample(100, 100, 80);
         policy.addBlockedTime(ONE_SECOND_NANOS);
-        assertThat(sendPayload(SIZE / 4, "orders")).isEqualTo(Compression.STRONG);
+        assertThat(sendPayload(SIZE / 4, "orders")).isEqualTo(Compression.STRONG_COLUMNS);
 
         policy.addEncodingTime(ONE_SECOND_NANOS);
         assertThat(sendPayload(SIZE / 4, "orders")).isEqualTo(Compression.FAST);
@@ -47,7 +48,7 @@ class CompressionPolicyTest {
 
     @Test
     void ignoresBurstsOnAMostlyIdleLink() {
-        addSample(75, 72, 97);
+        addSample(95, 80, 70);
         for (int burstCount = 0; burstCount < 100; burstCount++) {
             policy.addIdleTime(ONE_SECOND_NANOS / 50);
             policy.addBlockedTime(ONE_SECOND_NANOS / 100);
@@ -70,11 +71,11 @@ class CompressionPolicyTest {
     @Test
     void acceptsASmallGainOnlyWhileTheEncoderIsMostlyIdle() {
         policy.addBlockedTime(ONE_SECOND_NANOS);
-        assertThat(selectAfterSamples(75, 74, 97)).isEqualTo(Compression.FAST_SPLIT);
-        assertThat(selectAfterSamples(75, 72, 97)).isEqualTo(Compression.STRONG_SPLIT);
+        assertThat(selectAfterSamples(75, 74, 74)).isEqualTo(Compression.FAST_COLUMNS);
+        assertThat(selectAfterSamples(75, 75, 73)).isEqualTo(Compression.STRONG_COLUMNS);
 
         policy.addEncodingTime(ONE_SECOND_NANOS / 10);
-        assertThat(sendPayload(SIZE / 4, "orders")).isEqualTo(Compression.FAST_SPLIT);
+        assertThat(sendPayload(SIZE / 4, "orders")).isEqualTo(Compression.FAST_COLUMNS);
     }
 
     @Test
@@ -82,49 +83,55 @@ class CompressionPolicyTest {
         policy.addBlockedTime(ONE_SECOND_NANOS);
         policy.addEncodingTime(ONE_SECOND_NANOS / 10);
 
-        assertThat(selectAfterSamples(97, 95, 96)).isEqualTo(Compression.FAST);
-        assertThat(selectAfterSamples(75, 72, 97)).isEqualTo(Compression.FAST_SPLIT);
-        assertThat(selectAfterSamples(85, 76, 92)).isEqualTo(Compression.STRONG_SPLIT);
-        assertThat(selectAfterSamples(120, 80, 66)).isEqualTo(Compression.STRONG);
+        assertThat(selectAfterSamples(99, 98, 97)).isEqualTo(Compression.FAST);
+        assertThat(selectAfterSamples(75, 74, 73)).isEqualTo(Compression.FAST_COLUMNS);
+        assertThat(selectAfterSamples(85, 76, 75)).isEqualTo(Compression.MEDIUM_COLUMNS);
+        assertThat(selectAfterSamples(120, 80, 66)).isEqualTo(Compression.STRONG_COLUMNS);
     }
 
     @Test
-    void samplesRarelyAndOnlyForALimitedLink() {
-        assertThat(countSamples()).isZero();
+    void usesColumnsOnAnUnlimitedLinkOnlyForALargeGainAndALargePayload() {
+        assertThat(selectAfterSamples(90, 50, 40)).isEqualTo(Compression.FAST);
+        assertThat(selectAfterSamples(75, 50, 40)).isEqualTo(Compression.FAST_COLUMNS);
+        assertThat(planPayload(Map.of("orders", 100_000L)).compression()).isEqualTo(Compression.FAST);
+    }
+
+    @Test
+    void samplesRarelyAndHigherLevelsOnlyForALimitedLink() {
+        assertThat(collectSamples())
+                .hasSizeBetween(10, 30)
+                .containsOnly(Set.of(Compression.FAST, Compression.FAST_COLUMNS));
 
         policy.addBlockedTime(ONE_SECOND_NANOS);
-        assertThat(countSamples()).isBetween(20, 50);
+        assertThat(collectSamples())
+                .hasSizeBetween(10, 30)
+                .allMatch(sample -> sample.contains(Compression.STRONG_COLUMNS));
     }
 
-    private int countSamples() {
-        int sampleCount = 0;
-        for (int index = 0; index < 10_000; index++) {
-            if (planPayload(Map.of("orders", (long) SIZE)).sampleDue()) {
-                addSample(100, 100, 100);
-                sampleCount++;
-            }
-        }
-        return sampleCount;
+    private List<Set<Compression>> collectSamples() {
+        return Stream.generate(() -> planPayload(Map.of("orders", (long) SIZE)).sampledCompressions())
+                .limit(10_000)
+                .filter(sample -> !sample.isEmpty())
+                .toList();
     }
 
-    private Compression selectAfterSamples(int splitSize, int strongSplitSize, int strongSize) {
+    private Compression selectAfterSamples(int fastSize, int mediumSize, int strongSize) {
         for (int sampleCount = 0; sampleCount < 20; sampleCount++) {
-            addSample(splitSize, strongSplitSize, strongSize);
+            addSample(fastSize, mediumSize, strongSize);
         }
         return sendPayload(SIZE / 4, "orders");
     }
 
-    private void addSample(int splitSize, int strongSplitSize, int strongSize) {
+    /** The arguments are the sizes of columns, in percent of the size of rows. */
+    private void addSample(int fastSize, int mediumSize, int strongSize) {
         policy.addSample(Map.of(
-                Compression.NONE,
-                400,
                 Compression.FAST,
                 100,
-                Compression.FAST_SPLIT,
-                splitSize,
-                Compression.STRONG_SPLIT,
-                strongSplitSize,
-                Compression.STRONG,
+                Compression.FAST_COLUMNS,
+                fastSize,
+                Compression.MEDIUM_COLUMNS,
+                mediumSize,
+                Compression.STRONG_COLUMNS,
                 strongSize));
     }
 
