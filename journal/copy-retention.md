@@ -57,7 +57,7 @@ The same can happen with all links up, in the seconds until the change arrives.
 
 That alone left a copy that receives records, but does not get the change before they are 27 s old, by their timestamps. Now the sender [verifies](copy-access.md#records-of-the-last-cycle) the policy as it does the ACLs,
 and each subscription says whether the copy compacts. An origin or peer whose topic does not compact refuses such a subscription. A target that is cut off pauses its compaction, stores that in the catalog, and is then filled by its peer as before.
-Raising the restriction time instead would have stopped that fill. The median lag of a compacted topic rose from 9.7 to 10.5 ms, in single runs that also listed ACLs.
+Raising the restriction time instead would have stopped that fill. The median lag of a compacted topic rose from 9.7 to 10.5 ms, in single runs that also listed ACLs. After a change, the next record arrived 2.5 s later, at a copy that no longer compacted.
 
 The 27 s stay for an origin of 023d4171, and for one history that the subscription cannot show: the origin starts and stops compacting, and the target applies the start after it has received later records. That is open; `verify` fails.
 
