@@ -4,7 +4,7 @@ import io.sitemirror.worker.config.HostPort;
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.link.Requests;
 import io.sitemirror.worker.link.Service;
-import io.sitemirror.worker.link.SiteStatusRequest;
+import io.sitemirror.worker.link.StatusRequest;
 import io.sitemirror.worker.link.netty.NettyTransport;
 import io.sitemirror.worker.proto.GatewayQuery;
 import io.sitemirror.worker.status.Readiness;
@@ -44,7 +44,8 @@ public final class SiteReadiness {
         List<String> failures = new ArrayList<>();
         for (HostPort worker : config.getSite(site).workers()) {
             try {
-                SiteStatus status = SiteStatusRequest.send(transport, site, worker, REQUEST_TIMEOUT)
+                SiteStatus status = StatusRequest.SITE_STATUS
+                        .send(transport, site, worker, REQUEST_TIMEOUT)
                         .get();
                 return answersGateways(transport, site, worker)
                         ? assessStatus(status)

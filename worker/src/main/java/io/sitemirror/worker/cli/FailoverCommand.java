@@ -1,19 +1,17 @@
 package io.sitemirror.worker.cli;
 
-import io.sitemirror.worker.config.InvalidConfigException;
 import io.sitemirror.worker.config.NamePattern;
+import io.sitemirror.worker.overview.GroupViews;
 import io.sitemirror.worker.position.query.FailoverReport;
+import io.sitemirror.worker.position.query.GroupTotals;
 import io.sitemirror.worker.position.query.MoveRequest;
 import io.sitemirror.worker.position.query.PositionsClient;
-import io.sitemirror.worker.status.AcceptedValues;
-import io.sitemirror.worker.status.Table;
+import io.sitemirror.worker.status.Formats;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -26,13 +24,12 @@ import picocli.CommandLine.Option;
         description =
                 "Wait until groups can start at a site with no skip and no repeat, and resolve their conflicts. Optional for unplanned moves.")
 final class FailoverCommand implements Callable<Integer> {
-    private static final int MAX_LISTED_GROUPS = 100;
-
     record Report(
             boolean ready,
             boolean dryRun,
             String target,
             List<String> unreachableSites,
+            GroupTotals totals,
             List<FailoverReport.Group> groups) {}
 
     @Option(names = "--config", required = true, paramLabel = "FILE", description = "The configuration file.")
@@ -55,18 +52,8 @@ final class FailoverCommand implements Callable<Integer> {
             description = "A regular expression that matches whole group IDs.")
     private NamePattern groups;
 
-    @Option(
-            names = "--topics",
-            paramLabel = "PATTERN",
-            description =
-                    "The topics that the groups read from every site, by their names at the origin. Each of their partitions gets an offset. Default: groups.subscriptions.")
-    private @Nullable NamePattern topics;
-
-    @Option(
-            names = "--accept",
-            paramLabel = "STATES",
-            description = "States that do not prevent exit code 0, separated by commas, such as subscription_unknown.")
-    private List<String> acceptedStates = List.of();
+    @Mixin
+    private MoveOptions moveOptions;
 
     @Option(
             names = "--timeout",
@@ -96,14 +83,12 @@ final class FailoverCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         LocalSite site = LocalSite.load(file, target);
         String sourceSite = source == null ? null : site.findOtherSite(source);
-        MoveRequest request = new MoveRequest(
+        MoveRequest request = moveOptions.createRequest(
                 dryRun
                         ? MoveRequest.Mode.PREVIEW
                         : consistent ? MoveRequest.Mode.CONSISTENT_MOVE : MoveRequest.Mode.MOVE,
-                groups.toString(),
-                sourceSite,
-                topics == null ? null : topics.toString(),
-                parseAcceptedStates());
+                groups,
+                sourceSite);
         try (WorkerClient workers = new WorkerClient(site)) {
             PositionsClient client = workers.createPositionsClient();
             FailoverReport result = dryRun
@@ -111,12 +96,14 @@ final class FailoverCommand implements Callable<Integer> {
                     : client.runFailover(
                             request,
                             Duration.ofSeconds(timeoutSeconds),
-                            progress -> output.showProgress("Waiting: " + summarizeStates(progress.groups())));
+                            progress -> output.showProgress(
+                                    "Waiting: " + summarizeStates(GroupTotals.countGroups(progress.groups()))));
             Report report = new Report(
                     result.isReady(request.acceptedStates()),
                     dryRun,
                     result.target(),
                     result.unreachableSites(),
+                    GroupTotals.countGroups(result.groups()),
                     result.groups());
             output.printReport(report, () -> printReport(site, report));
             return ExitCode.fromResult(
@@ -124,79 +111,34 @@ final class FailoverCommand implements Callable<Integer> {
         }
     }
 
-    private static boolean isReady(FailoverReport.Group group) {
-        return group.state() == FailoverReport.State.READY;
-    }
-
     private void printReport(LocalSite site, Report report) {
         if (report.groups().isEmpty()) {
             output.printLine("No mirrored group matches the regular expression '" + groups + "'.");
             return;
         }
-        boolean exact = report.groups().stream().allMatch(FailoverCommand::isReady);
-        output.printLine((report.ready() ? "The groups can start at " : "NOT all groups can start at ")
-                + report.target()
-                + (report.ready() && !exact ? " in the accepted states: " : " without skips or repeats: ")
-                + summarizeStates(report.groups()) + ".");
         report.unreachableSites().forEach(name -> output.printLine("Site " + name + " does not answer."));
-        List<FailoverReport.Group> listed = report.groups().stream()
-                .sorted(Comparator.comparing(FailoverCommand::isReady))
-                .limit(MAX_LISTED_GROUPS)
+        boolean exact = report.totals().stateCounts().keySet().equals(Set.of(FailoverReport.State.READY));
+        List<FailoverReport.Group> worst = report.groups().stream()
+                .sorted(FailoverReport.Group.WORST_FIRST)
+                .limit(GroupViews.MAX_LISTED_GROUP_COUNT)
                 .toList();
-        output.printTable(Table.of(
-                List.of(
-                        "Group",
-                        "State",
-                        "From",
-                        "Active at",
-                        "Checkpoint age",
-                        "Positions",
-                        "Clamped",
-                        "Missing records",
-                        "Would skip",
-                        "Would repeat"),
-                listed,
-                group -> new Object[] {
-                    group.group(),
-                    Output.formatState(group.state()),
-                    String.join(",", group.sources()),
-                    String.join(",", group.activeSites()),
-                    Output.formatDuration(group.checkpointAgeMs()),
-                    group.positionCount(),
-                    group.clampedPositionCount(),
-                    Output.formatCount(group.missingRecordCount()),
-                    Output.formatCount(group.skippedRecordCount()),
-                    Output.formatCount(group.repeatedRecordCount())
-                }));
-        if (listed.size() < report.groups().size()) {
-            output.printLine("... and " + (report.groups().size() - listed.size()) + " more; --json lists all.");
-        }
-        listed.forEach(group -> printFindings(output, group));
-        if (listed.stream()
+        output.printSections(GroupViews.describeGroups(
+                (report.ready() ? "The groups can start at " : "NOT all groups can start at ")
+                        + report.target()
+                        + (report.ready() && !exact ? " in the accepted states: " : " without skips or repeats: ")
+                        + summarizeStates(report.totals()) + ".",
+                report.totals(),
+                worst));
+        if (worst.stream()
                 .anyMatch(group -> !group.missedTopics().isEmpty()
                         || !group.unverifiedTopics().isEmpty())) {
             output.printLine(describeSubscriptionFix(site));
         }
     }
 
-    static void printFindings(Output output, FailoverReport.Group group) {
-        group.findings().forEach(finding -> output.printLine("Group " + group.group() + ": " + finding.describe()));
-    }
-
-    private Set<FailoverReport.State> parseAcceptedStates() {
-        try {
-            return AcceptedValues.parseValues(acceptedStates, FailoverReport.DECISION_STATES);
-        } catch (IllegalArgumentException e) {
-            throw new InvalidConfigException(String.valueOf(e.getMessage()));
-        }
-    }
-
-    private static String summarizeStates(List<FailoverReport.Group> groups) {
-        return groups.stream()
-                .collect(Collectors.groupingBy(FailoverReport.Group::state, TreeMap::new, Collectors.counting()))
-                .entrySet()
-                .stream()
-                .map(entry -> entry.getValue() + " " + Output.formatState(entry.getKey()))
+    private static String summarizeStates(GroupTotals totals) {
+        return totals.stateCounts().entrySet().stream()
+                .map(entry -> Formats.formatCount(entry.getValue()) + " " + Formats.formatState(entry.getKey()))
                 .collect(Collectors.joining(", "));
     }
 }

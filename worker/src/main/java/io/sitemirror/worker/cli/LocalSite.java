@@ -12,6 +12,7 @@ import io.sitemirror.worker.topic.TopicCatalog;
 import io.sitemirror.worker.topic.catalog.CatalogReader;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.List;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
@@ -57,10 +58,15 @@ record LocalSite(String name, Path configFile, MirrorConfig config) {
 
     /** Returns the configured spelling of {@code site}. */
     String findOtherSite(String site) {
+        return findSite("a site other than " + name, site, getOtherSites());
+    }
+
+    /** Returns the spelling of {@code site} among {@code choices}, or throws an exception that names what was {@code expected}. */
+    static String findSite(String expected, String site, Collection<String> choices) {
         try {
-            return MirrorConfig.findSite(site, getOtherSites());
+            return MirrorConfig.findSite(site, choices);
         } catch (IllegalArgumentException e) {
-            throw new InvalidConfigException("Expected a site other than " + name + ": " + e.getMessage());
+            throw new InvalidConfigException("Expected " + expected + ": " + e.getMessage());
         }
     }
 

@@ -20,6 +20,7 @@ import picocli.CommandLine.ScopeType;
             WorkerCommand.class,
             CheckCommand.class,
             StatusCommand.class,
+            AuditCommand.class,
             AcknowledgeCommand.class,
             PositionsCommand.class,
             FailoverCommand.class,

@@ -2,8 +2,10 @@ package io.sitemirror.worker.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.sitemirror.worker.overview.GroupViews;
 import io.sitemirror.worker.status.Json;
 import io.sitemirror.worker.status.ProblemRegistry;
+import io.sitemirror.worker.status.Section;
 import io.sitemirror.worker.status.Table;
 import java.util.List;
 import java.util.Locale;
@@ -11,7 +13,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.lang3.StringUtils;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Help.Ansi;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -28,28 +29,9 @@ final class Output {
     @Spec(Spec.Target.MIXEE)
     private CommandSpec command;
 
-    static String formatState(Enum<?> state) {
-        return state.name().toLowerCase(Locale.ROOT).replace('_', ' ');
-    }
-
-    static String formatDuration(@Nullable Long milliseconds) {
-        if (milliseconds == null) {
-            return "unknown";
-        }
-        if (milliseconds < 1_000) {
-            return milliseconds + " ms";
-        }
-        return milliseconds < 120_000
-                ? String.format(Locale.ROOT, "%.1f s", milliseconds / 1e3)
-                : milliseconds / 60_000 + " min";
-    }
-
-    static String formatCount(@Nullable Long count) {
-        return count == null ? "unknown" : formatCount(count.longValue());
-    }
-
-    static String formatCount(long count) {
-        return String.format(Locale.ROOT, "%,d", count);
+    /** Returns how many groups the report lists. */
+    int getMaxGroupCount() {
+        return json ? Integer.MAX_VALUE : GroupViews.MAX_LISTED_GROUP_COUNT;
     }
 
     /** Prints {@code report} if JSON was requested, and runs {@code printText} otherwise. */
@@ -94,6 +76,18 @@ final class Output {
                 .mapToObj(column -> StringUtils.rightPad(cells.get(column), widths[column]))
                 .collect(Collectors.joining("  "))
                 .stripTrailing()));
+    }
+
+    void printSections(List<Section> sections) {
+        for (int index = 0; index < sections.size(); index++) {
+            Section section = sections.get(index);
+            if (index > 0) {
+                printLine("");
+            }
+            printLine(section.title());
+            section.lines().forEach(line -> printLine("  " + line));
+            printTable(section.table());
+        }
     }
 
     /** Replaces the progress line, on a terminal only. */

@@ -1,9 +1,11 @@
 package io.sitemirror.worker.cli;
 
+import io.sitemirror.worker.overview.GroupViews;
 import io.sitemirror.worker.position.query.FailoverReport;
 import io.sitemirror.worker.position.query.MoveRequest;
 import io.sitemirror.worker.position.query.PositionReport;
 import io.sitemirror.worker.position.query.PositionsClient;
+import io.sitemirror.worker.status.Formats;
 import io.sitemirror.worker.status.Table;
 import java.io.IOException;
 import java.util.List;
@@ -47,9 +49,9 @@ final class PositionsCommand implements Callable<Integer> {
                     position.source(),
                     formatOffset(position.originOffset()),
                     formatOffset(position.committedOffset()),
-                    Output.formatState(position.state()),
+                    Formats.formatState(position.state()),
                     position.missingRecordCount(),
-                    Output.formatDuration(position.ageMs()),
+                    Formats.formatDuration(position.ageMs()),
                     String.join(",", position.conflictSites())
                 });
     }
@@ -70,8 +72,9 @@ final class PositionsCommand implements Callable<Integer> {
                         + (site.config().groups().isIncluded(group) ? "." : ": the configuration excludes it."));
                 output.printTable(createTable(positions));
                 if (verdict != null) {
-                    output.printLine("Its state for a start here is '" + Output.formatState(verdict.state()) + "'.");
-                    FailoverCommand.printFindings(output, verdict);
+                    output.printLine("Its state for a start here is '" + Formats.formatState(verdict.state())
+                            + "', and the next action '" + Formats.formatState(verdict.action()) + "'.");
+                    GroupViews.describeFindings(List.of(verdict)).forEach(output::printLine);
                 }
             });
             return ExitCode.fromResult(!positions.isEmpty());

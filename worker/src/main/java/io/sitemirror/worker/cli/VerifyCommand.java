@@ -1,6 +1,6 @@
 package io.sitemirror.worker.cli;
 
-import static io.sitemirror.worker.cli.Output.formatCount;
+import static io.sitemirror.worker.status.Formats.formatCount;
 
 import io.sitemirror.worker.preflight.Findings;
 import io.sitemirror.worker.status.Table;

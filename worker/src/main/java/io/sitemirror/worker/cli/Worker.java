@@ -2,12 +2,14 @@ package io.sitemirror.worker.cli;
 
 import io.sitemirror.worker.budget.LinkBudgets;
 import io.sitemirror.worker.config.ConfigReloader;
+import io.sitemirror.worker.config.HostPort;
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.coordination.GroupMembership;
 import io.sitemirror.worker.coordination.WarmUp;
 import io.sitemirror.worker.coordination.WorkerInfo;
 import io.sitemirror.worker.http.HttpEndpoints;
 import io.sitemirror.worker.http.StatusService;
+import io.sitemirror.worker.http.WorkerQueries;
 import io.sitemirror.worker.kafka.KafkaClients;
 import io.sitemirror.worker.kafka.log.LogClients;
 import io.sitemirror.worker.link.netty.NettyTransport;
@@ -15,6 +17,8 @@ import io.sitemirror.worker.link.striping.StripedTransport;
 import io.sitemirror.worker.migration.CompatibilityTopics;
 import io.sitemirror.worker.migration.MirrorMakerAdopter;
 import io.sitemirror.worker.offsetsync.service.OffsetSyncs;
+import io.sitemirror.worker.overview.OverviewService;
+import io.sitemirror.worker.overview.SiteClient;
 import io.sitemirror.worker.position.CheckpointService;
 import io.sitemirror.worker.position.query.PositionsClient;
 import io.sitemirror.worker.progress.IncidentLog;
@@ -245,7 +249,6 @@ final class Worker {
         WorkerReporter reporter = new WorkerReporter(
                 () -> progress.createSample().withSizeMargins(shared.topics().getSizeMarginsMs()), problems);
         StatusService status = new StatusService(site, config, transport, membership, reporter);
-        PositionsClient positions = new PositionsClient(transport, site, List.of(addresses.advertised()));
         operations.scheduleWithFixedDelay(reporter::recordSample, 0, 1, TimeUnit.SECONDS);
         operations.scheduleWithFixedDelay(
                 () -> shared.clients().getThrottleMonitor().publishProblems(problems, System.nanoTime()),
@@ -259,7 +262,16 @@ final class Worker {
                 TimeUnit.MILLISECONDS);
         warmUp.start(
                 operations, sampler, () -> membership.getAssignments().get().containsKey(site));
-        status.serve(operations);
+        status.serve(
+                operations,
+                new OverviewService(new OverviewService.Context(
+                        site,
+                        config,
+                        shared.catalog(),
+                        transport,
+                        membership,
+                        status::collectSiteStatus,
+                        mirror.sink()::describeTopics)));
         register(CompatibilityTopics.start(new CompatibilityTopics.Context(
                 site,
                 config,
@@ -292,10 +304,20 @@ final class Worker {
                         shared.catalog(),
                         shared.retention()::describeCopyEnds))
                 .serve(operations);
+        serveHttp(http, status, addresses.advertised(), site, shared);
+    }
+
+    private static void serveHttp(
+            HttpEndpoints http, StatusService status, HostPort address, String site, SharedServices shared) {
+        PositionsClient positions = new PositionsClient(shared.transport(), site, List.of(address));
         http.serve(
                 status,
                 groupId -> PositionsCommand.createTable(positions.getPositions(groupId)),
-                positions::planFailover);
+                positions::planFailover,
+                new WorkerQueries(
+                        new SiteClient(shared.transport(), site, address, positions),
+                        shared.config(),
+                        shared.membership()));
     }
 
     /** Hands the shards over and stops all components. */

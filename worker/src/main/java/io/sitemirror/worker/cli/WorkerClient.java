@@ -3,17 +3,19 @@ package io.sitemirror.worker.cli;
 import io.sitemirror.worker.config.HostPort;
 import io.sitemirror.worker.config.InvalidConfigException;
 import io.sitemirror.worker.http.StatusService;
-import io.sitemirror.worker.link.SiteStatusRequest;
 import io.sitemirror.worker.link.Transport;
 import io.sitemirror.worker.link.netty.NettyTransport;
+import io.sitemirror.worker.overview.SiteClient;
 import io.sitemirror.worker.position.query.GroupCommandClient;
 import io.sitemirror.worker.position.query.PositionsClient;
 import io.sitemirror.worker.status.SiteStatus;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Stream;
 import org.apache.commons.lang3.exception.ExceptionUtils;
@@ -32,6 +34,28 @@ final class WorkerClient implements AutoCloseable {
         } catch (IOException e) {
             throw new InvalidConfigException(String.valueOf(e.getMessage()));
         }
+    }
+
+    /** Returns a client for each of {@code sites} whose certificate this host has, and at least one. The caller closes them. */
+    static List<WorkerClient> openClients(Path configFile, List<String> sites) {
+        List<WorkerClient> clients = new ArrayList<>();
+        List<String> failures = new ArrayList<>();
+        for (String site : sites) {
+            try {
+                clients.add(new WorkerClient(LocalSite.load(configFile, site)));
+            } catch (InvalidConfigException e) {
+                failures.add(String.valueOf(e.getMessage()));
+            }
+        }
+        if (clients.isEmpty()) {
+            throw new InvalidConfigException(
+                    "Run the command at " + String.join(" or ", sites) + ". " + String.join("; ", failures));
+        }
+        return clients;
+    }
+
+    LocalSite getSite() {
+        return site;
     }
 
     Transport getTransport() {
@@ -56,22 +80,19 @@ final class WorkerClient implements AutoCloseable {
     }
 
     SiteStatus fetchStatus() throws IOException {
-        HostPort worker = findWorker(site.name());
-        try {
-            return SiteStatusRequest.send(transport, site.name(), worker, TIMEOUT)
-                    .join();
-        } catch (CompletionException e) {
-            throw new IOException("Worker " + worker + " did not return the status: " + e.getCause(), e);
-        }
+        return createSiteClient().fetchStatus();
     }
 
     PositionsClient createPositionsClient() throws IOException {
-        return new PositionsClient(
-                transport,
-                site.name(),
-                Stream.concat(Stream.of(findWorker(site.name())), site.getSeeds().stream())
-                        .distinct()
-                        .toList());
+        return createSiteClient().positions();
+    }
+
+    SiteClient createSiteClient() throws IOException {
+        HostPort worker = findWorker(site.name());
+        List<HostPort> workers = Stream.concat(Stream.of(worker), site.getSeeds().stream())
+                .distinct()
+                .toList();
+        return new SiteClient(transport, site.name(), worker, new PositionsClient(transport, site.name(), workers));
     }
 
     GroupCommandClient createCommandClient(int timeoutSeconds) throws IOException {

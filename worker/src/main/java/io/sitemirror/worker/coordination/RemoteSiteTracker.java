@@ -193,7 +193,10 @@ final class RemoteSiteTracker {
                     .report(
                             SITE_UNREACHABLE,
                             site,
-                            "No worker of the site sends its assignment" + (failure == null ? "." : ": " + failure),
+                            "No worker of the site sends its assignment"
+                                    + (failure == null || failure.getMessage() == null
+                                            ? "."
+                                            : ": " + failure.getMessage()),
                             "Check the link, the site's workers and brokers, and sites." + site
                                     + ".workers. Mirroring resumes by itself.");
         }

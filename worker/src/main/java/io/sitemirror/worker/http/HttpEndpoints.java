@@ -60,8 +60,9 @@ public final class HttpEndpoints implements AutoCloseable {
         }
     }
 
-    public void serve(StatusService status, GroupLookup groupLookup, GroupReadiness groupReadiness) {
-        serve(new HttpRoutes(status, groupLookup, new GroupQueryBatcher(groupReadiness))::createResponse);
+    public void serve(
+            StatusService status, GroupLookup groupLookup, GroupReadiness groupReadiness, SiteQueries queries) {
+        serve(new HttpRoutes(status, groupLookup, new GroupQueryBatcher(groupReadiness), queries)::createResponse);
     }
 
     /** Answers each GET and HEAD request with the result of {@code router}. */

@@ -17,8 +17,10 @@ import java.net.URLDecoder;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -39,9 +41,11 @@ final class HttpRoutes {
     private final StatusService status;
     private final GroupLookup groupLookup;
     private final GroupReadiness groupReadiness;
+    private final SiteQueries queries;
     private final Semaphore groupQueries = new Semaphore(MAX_GROUP_QUERY_COUNT);
 
-    HttpRoutes(StatusService status, GroupLookup groupLookup, GroupReadiness groupReadiness) {
+    HttpRoutes(StatusService status, GroupLookup groupLookup, GroupReadiness groupReadiness, SiteQueries queries) {
+        this.queries = queries;
         this.status = status;
         this.groupLookup = groupLookup;
         this.groupReadiness = groupReadiness;
@@ -67,14 +71,8 @@ final class HttpRoutes {
             case "/status.css" -> readResource("status.css", "text/css");
             case "/live" -> Response.ofText(200, "ok");
             case "/health" -> checkHealth();
-            case "/ready" -> {
-                if (!getParameters(uri, "group").isEmpty()) {
-                    yield checkGroupReadiness(uri);
-                }
-                Readiness readiness = status.assessReadiness(
-                        getParameters(uri, "ignore"), parseAccepted(uri, EnumSet.allOf(Readiness.Condition.class)));
-                yield createReadinessResponse(readiness.getFailures(), readiness.getExclusions(), 503);
-            }
+            case "/ready" -> getParameters(uri, "group").isEmpty() ? checkSiteReadiness(uri) : checkGroupReadiness(uri);
+            case "/overview" -> Response.ofJson(queries.describeSite());
             case "/status" -> Response.ofJson(status.collectSiteStatus().join());
             case "/positions" -> {
                 List<String> groupIds = getParameters(uri, "group");
@@ -84,10 +82,16 @@ final class HttpRoutes {
             }
             case "/metrics" ->
                 MetricsPage.render(
-                        status.getSite(), status.isMember(), status.getLinkBudgets(), status.createWorkerReport());
+                        status.getSite(),
+                        status.getConfig().getOtherSites(status.getSite()),
+                        status.isMember(),
+                        status.getLinkBudgets(),
+                        status.createWorkerReport(),
+                        queries.getExportedAudits());
             default ->
                 Response.ofText(
-                        404, "Unknown path. Available: / /live /health /ready /status /positions?group=ID /metrics");
+                        404,
+                        "Unknown path. Available: / /live /health /ready /status /overview /positions?group=ID /metrics");
         };
     }
 
@@ -109,6 +113,18 @@ final class HttpRoutes {
                 : Response.ofText(failureCode, details);
     }
 
+    private Response checkSiteReadiness(URI uri) throws IOException, InterruptedException {
+        Readiness readiness = status.assessReadiness(
+                getParameters(uri, "ignore"), parseAccepted(uri, EnumSet.allOf(Readiness.Condition.class)));
+        Set<String> unawaitedSites = new TreeSet<>(readiness.getExcludedSites());
+        unawaitedSites.addAll(status.getConfig().lostSites());
+        if (!unawaitedSites.isEmpty() && readiness.getFailures().isEmpty()) {
+            Map<String, Integer> groupCounts = queries.countStrandedGroups();
+            unawaitedSites.forEach(site -> readiness.checkStrandedGroups(site, groupCounts.getOrDefault(site, 0)));
+        }
+        return createReadinessResponse(readiness.getFailures(), readiness.getExclusions(), 503);
+    }
+
     private Response checkGroupReadiness(URI uri) throws IOException, InterruptedException {
         Set<FailoverReport.State> acceptedStates = parseAccepted(uri, FailoverReport.DECISION_STATES);
         MoveRequest request = new MoveRequest(
@@ -122,6 +138,16 @@ final class HttpRoutes {
         }
         try {
             FailoverReport report = groupReadiness.checkGroups(request);
+            if (report.groups().isEmpty()
+                    && report.unreachableSites().isEmpty()
+                    && !acceptedStates.contains(FailoverReport.State.NO_POSITION)
+                    && queries.areGroupsNew(request.groupPattern())) {
+                return createReadinessResponse(
+                        List.of(),
+                        List.of("Group " + request.groupPattern()
+                                + " is new at all sites, and starts by its reset policy."),
+                        503);
+            }
             return createReadinessResponse(
                     report.listReadinessFailures(acceptedStates),
                     report.listReadinessWarnings(),

@@ -1,12 +1,16 @@
 package io.sitemirror.worker.http;
 
 import io.prometheus.metrics.model.snapshots.Labels;
+import io.sitemirror.worker.overview.AuditCache;
+import io.sitemirror.worker.position.query.Action;
 import io.sitemirror.worker.status.CheckpointStatus;
 import io.sitemirror.worker.status.FlowStatus;
+import io.sitemirror.worker.status.Formats;
 import io.sitemirror.worker.status.PeerTraffic;
 import io.sitemirror.worker.status.SiteAggregator.LinkBudget;
 import io.sitemirror.worker.status.StoredAges;
 import io.sitemirror.worker.status.WorkerReport;
+import io.sitemirror.worker.status.WorkerSample;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -19,7 +23,13 @@ final class MetricsPage {
         writer = new MetricsWriter(Labels.of("site", site));
     }
 
-    static Response render(String site, boolean member, List<LinkBudget> budgets, WorkerReport report) {
+    static Response render(
+            String site,
+            List<String> otherSites,
+            boolean member,
+            List<LinkBudget> budgets,
+            WorkerReport report,
+            AuditCache.Snapshot audits) {
         MetricsPage page = new MetricsPage(site);
         // The last assignment remains while the group coordinator is unavailable.
         page.addWorker(member && !report.problemCounts().containsKey(StatusService.GROUP_UNAVAILABLE), report);
@@ -28,6 +38,8 @@ final class MetricsPage {
         page.addSizeMargins(report.current().sizeMarginsMs());
         page.addCheckpoints(report.current().checkpoints());
         page.addLinks(budgets, report.current().traffic());
+        page.addPeers(otherSites, report.current());
+        page.addAudits(audits);
         return page.writer.createResponse();
     }
 
@@ -124,6 +136,39 @@ final class MetricsPage {
                         "translated_positions",
                         "Positions committed at this site.",
                         CheckpointStatus::translatedPositions);
+    }
+
+    private void addPeers(List<String> peers, WorkerSample sample) {
+        writer.createSeries(peers, peer -> Labels.of("peer", peer))
+                .addGauge(
+                        "peer_reachable",
+                        "1 if the worker has a connection to a worker of that site. A site is dark while this is 0 at all others.",
+                        peer -> sample.isConnectedTo(peer) ? 1 : 0);
+    }
+
+    private void addAudits(AuditCache.Snapshot snapshot) {
+        record ActionCount(String lostSite, Action action, int groupCount) {}
+        writer.createSeries(
+                        snapshot.audits().stream()
+                                .flatMap(audit -> audit.totals().actionCounts().entrySet().stream()
+                                        .map(entry ->
+                                                new ActionCount(audit.lostSite(), entry.getKey(), entry.getValue())))
+                                .toList(),
+                        count ->
+                                Labels.of("lost_site", count.lostSite(), "action", Formats.formatState(count.action())))
+                .addGauge(
+                        "audit_groups",
+                        "The groups that `sitemirror audit` counts for the loss of a site, by their next action here.",
+                        ActionCount::groupCount);
+        writer.createSeries(snapshot.audits(), audit -> Labels.of("lost_site", audit.lostSite()))
+                .addGauge(
+                        "audit_absent_topics",
+                        "That site's topics for whose producers this site has no topic.",
+                        audit -> audit.absentTopics().size())
+                .addGauge(
+                        "audit_age_seconds",
+                        "Time since that audit. Only the leader exports audits, and a scrape repeats them after 5 minutes.",
+                        audit -> snapshot.ageMs() / 1e3);
     }
 
     private void addLinks(List<LinkBudget> budgets, List<PeerTraffic> traffic) {

@@ -9,7 +9,7 @@ import io.sitemirror.worker.coordination.SiteAssignment;
 import io.sitemirror.worker.coordination.WorkerInfo;
 import io.sitemirror.worker.link.Requests;
 import io.sitemirror.worker.link.Service;
-import io.sitemirror.worker.link.SiteStatusRequest;
+import io.sitemirror.worker.link.StatusRequest;
 import io.sitemirror.worker.link.Transport;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.status.Json;
@@ -20,8 +20,6 @@ import io.sitemirror.worker.status.SiteAggregator.LinkBudget;
 import io.sitemirror.worker.status.SiteStatus;
 import io.sitemirror.worker.status.WorkerReport;
 import io.sitemirror.worker.status.WorkerReporter;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -41,15 +39,15 @@ import org.jspecify.annotations.Nullable;
  * Collects the reports of a site's workers over {@link Service#STATUS}, without contacting brokers. Only
  * readiness can involve other sites.
  *
- * <p>Wire format: a request is a version byte (1) and a scope byte (0 worker, 1 site, 2 nothing, 3 the worker's
- * connected sites); the response is JSON.
+ * <p>The scopes of its {@link StatusRequest}s are 0 for the worker, 1 for the site, 2 for nothing, and 3 for the worker's
+ * connected sites.
  */
 public final class StatusService {
     static final String GROUP_UNAVAILABLE = "worker_group_unavailable";
 
-    private static final byte[] WORKER_REQUEST = {1, 0};
+    private static final StatusRequest<WorkerReport> WORKER_REQUEST = new StatusRequest<>(0, WorkerReport.class);
     private static final byte[] PING_REQUEST = {1, 2};
-    private static final byte[] CONNECTIONS_REQUEST = {1, 3};
+    private static final StatusRequest<Connections> CONNECTIONS_REQUEST = new StatusRequest<>(3, Connections.class);
     private static final Duration WORKER_TIMEOUT = Duration.ofMillis(800);
     private static final Duration PEER_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration MAX_PEER_RESPONSE_AGE = Duration.ofSeconds(1);
@@ -86,25 +84,22 @@ public final class StatusService {
         return Requests.send(transport, site, address, Service.STATUS, PING_REQUEST, timeout);
     }
 
-    /** Answers workers and commands of the local site. */
-    public void serve(Executor executor) {
+    /** Answers workers and commands, and passes the requests of further scopes to {@code overview}. */
+    public void serve(Executor executor, Requests.Handler overview) {
         Requests.serve(transport, Service.STATUS, executor, (peerSite, request) -> {
             if (Arrays.equals(request, PING_REQUEST)) {
                 return CompletableFuture.completedFuture(Json.encode(Map.of()));
             }
-            if (Arrays.equals(request, CONNECTIONS_REQUEST)) {
+            if (CONNECTIONS_REQUEST.matches(request)) {
                 return CompletableFuture.completedFuture(Json.encode(listConnections()));
             }
-            if (!peerSite.equals(site)) {
-                throw new IOException("Site " + peerSite + " may not read the status of site " + site);
-            }
-            if (Arrays.equals(request, WORKER_REQUEST)) {
+            if (peerSite.equals(site) && WORKER_REQUEST.matches(request)) {
                 return CompletableFuture.completedFuture(Json.encode(reporter.createReport()));
             }
-            if (SiteStatusRequest.matches(request)) {
+            if (peerSite.equals(site) && StatusRequest.SITE_STATUS.matches(request)) {
                 return collectSiteStatus().thenApply(Json::encode);
             }
-            throw new IOException("Unknown status request of " + request.length + " bytes");
+            return overview.handle(peerSite, request);
         });
     }
 
@@ -203,11 +198,16 @@ public final class StatusService {
 
     /** An earlier release closes the connection. Its response to a ping lists no site, so the presumption then stands. */
     private CompletableFuture<Connections> requestConnections(String peer, HostPort address) {
-        return Requests.send(transport, peer, address, Service.STATUS, CONNECTIONS_REQUEST, PEER_TIMEOUT)
-                .exceptionallyCompose(failure -> failure instanceof TimeoutException
+        return CONNECTIONS_REQUEST
+                .send(transport, peer, address, PEER_TIMEOUT)
+                .exceptionallyCompose(failure -> failure.getCause() instanceof TimeoutException
                         ? CompletableFuture.failedFuture(failure)
-                        : pingWorker(transport, peer, address, PEER_TIMEOUT))
-                .thenApply(json -> decode(json, Connections.class));
+                        : pingWorker(transport, peer, address, PEER_TIMEOUT)
+                                .thenApply(unused -> new Connections(Set.of())));
+    }
+
+    MirrorConfig getConfig() {
+        return config.get();
     }
 
     List<LinkBudget> getLinkBudgets() {
@@ -224,15 +224,6 @@ public final class StatusService {
     private CompletableFuture<WorkerReport> requestReport(WorkerInfo worker) {
         return worker.equals(membership.getSelf())
                 ? CompletableFuture.completedFuture(reporter.createReport())
-                : Requests.send(transport, site, worker.address(), Service.STATUS, WORKER_REQUEST, WORKER_TIMEOUT)
-                        .thenApply(json -> decode(json, WorkerReport.class));
-    }
-
-    private static <T> T decode(byte[] json, Class<T> type) {
-        try {
-            return Json.decode(json, type);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+                : WORKER_REQUEST.send(transport, site, worker.address(), WORKER_TIMEOUT);
     }
 }

@@ -19,12 +19,14 @@ import io.sitemirror.worker.runtime.Scheduler;
 import io.sitemirror.worker.source.CopyStates;
 import io.sitemirror.worker.status.FlowStatus;
 import io.sitemirror.worker.status.ProblemRegistry;
+import io.sitemirror.worker.status.TopicStatus;
 import io.sitemirror.worker.topic.CopyRequirements;
 import io.sitemirror.worker.topic.PrefixAuditor;
 import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -88,6 +90,11 @@ public final class Sink implements AutoCloseable {
     public List<FlowStatus> getStatus() {
         SinkTask startedTask = task;
         return startedTask == null ? List.of() : startedTask.getStatus();
+    }
+
+    /** Returns this worker's share of each copy. */
+    public CompletableFuture<List<TopicStatus>> describeTopics() {
+        return CompletableFuture.supplyAsync(() -> requireNonNull(task).describeTopics(), eventLoop);
     }
 
     /** Returns the states of the copies that this worker writes, from which it serves them to other sites. */

@@ -14,6 +14,8 @@ import io.sitemirror.worker.sink.status.CatchUpTracker;
 import io.sitemirror.worker.sink.status.FlowCounters;
 import io.sitemirror.worker.sink.tombstone.RepairBudget;
 import io.sitemirror.worker.status.FlowStatus;
+import io.sitemirror.worker.status.SiteStatus;
+import io.sitemirror.worker.status.TopicStatus;
 import io.sitemirror.worker.topic.CopyHistory;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
@@ -272,10 +274,8 @@ final class SinkTask {
                 continue;
             }
             for (PartitionWriter partition : shard.getValue().getPartitions()) {
-                CopySettings settings = partition.getSettings();
                 long lagMs = Math.max(0, nowNanos - partition.getQueue().getCaughtUpNanos()) / 1_000_000;
-                boolean expected = partition.isEnabled()
-                        || (settings.paused() && settings.topic().exported());
+                boolean expected = isExpected(partition);
                 long retentionMs = partition.estimateRetentionMs();
                 if (retentionMs != Long.MAX_VALUE && expected) {
                     retentionMarginMs = Math.min(retentionMarginMs, retentionMs - lagMs);
@@ -314,6 +314,38 @@ final class SinkTask {
                         .computeIfAbsent(origin, unused -> new CatchUpTracker(nowNanos))
                         .updateStatus(queues, nowNanos),
                 countExportedPartitions(origin));
+    }
+
+    /** Returns this worker's share of each copy that {@link #summarizeFlow} covers. */
+    List<TopicStatus> describeTopics() {
+        long nowNanos = context.scheduler().getNanoTime();
+        Map<String, TopicStatus> topics = new HashMap<>();
+        shards.values().stream()
+                .flatMap(shard -> shard.getPartitions().stream())
+                .filter(SinkTask::isExpected)
+                .map(partition -> describePartition(partition, nowNanos))
+                .forEach(partition -> topics.merge(partition.topic(), partition, TopicStatus::addPartitions));
+        return List.copyOf(topics.values());
+    }
+
+    /** Until a partition has caught up, its lag counts only from its takeover. */
+    private static TopicStatus describePartition(PartitionWriter partition, long nowNanos) {
+        RecordQueue queue = partition.getQueue();
+        boolean backlogKnown = queue.getOriginEndKnownNanos() >= nowNanos - FlowStatus.MAX_BACKLOG_AGE_MS * 1_000_000;
+        return new TopicStatus(
+                partition.getSettings().topic().name(),
+                queue.getOrigin().site(),
+                1,
+                partition.isBlocked() ? 1 : 0,
+                backlogKnown ? queue.getBacklogRecords(nowNanos) : null,
+                queue.hasCaughtUp()
+                        ? Math.max(0, nowNanos - queue.getCaughtUpNanos()) / 1_000_000
+                        : SiteStatus.Flow.UNKNOWN_LAG_MS);
+    }
+
+    private static boolean isExpected(PartitionWriter partition) {
+        CopySettings settings = partition.getSettings();
+        return partition.isEnabled() || (settings.paused() && settings.topic().exported());
     }
 
     private int countExportedPartitions(String origin) {

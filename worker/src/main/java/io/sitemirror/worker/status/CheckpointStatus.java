@@ -46,6 +46,11 @@ public record CheckpointStatus(
         return ageMs != SiteStatus.Flow.UNKNOWN_LAG_MS;
     }
 
+    /** Returns whether the positions are imported and within the promised age. */
+    public boolean hasCurrentPositions() {
+        return initialImportComplete && computeImportAgeMs() <= SiteStatus.MAX_CHECKPOINT_AGE_MS;
+    }
+
     /** Returns the age without {@code validationDelayMs}, which can last for a whole outage of an origin. */
     public long computeImportAgeMs() {
         return ageMs - validationDelayMs;

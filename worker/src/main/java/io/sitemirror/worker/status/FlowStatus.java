@@ -31,7 +31,8 @@ public record FlowStatus(
         long recordMarginMs,
         CatchUpStatus catchUp,
         int sitePartitionCount) {
-    private static final long MAX_BACKLOG_AGE_MS = 5_000;
+    /** A backlog is unknown if the origin has not reported its end for longer. */
+    public static final long MAX_BACKLOG_AGE_MS = 5_000;
 
     /** Creates a status without a {@code recordMarginMs} and without the total of all shards. */
     public FlowStatus(

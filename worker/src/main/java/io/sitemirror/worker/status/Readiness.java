@@ -24,6 +24,7 @@ public final class Readiness {
         WOULD_SKIP,
         PARTLY_MIRRORED,
         LONGER_COPY,
+        OUTPUT_STRANDED,
         CONFIG_MISMATCH
     }
 
@@ -36,6 +37,7 @@ public final class Readiness {
     private final List<String> failures = new ArrayList<>();
     private final List<String> exclusions = new ArrayList<>();
     private final List<String> presumedDarkSites = new ArrayList<>();
+    private final List<String> excludedSites;
     private final Set<Condition> acceptedConditions;
 
     /** Assesses the positions and records from all sites except {@code ignoredSites}. */
@@ -68,7 +70,7 @@ public final class Readiness {
         checkWorkerFiles(status);
         checkIncidents(status);
         checkAmbiguousRewinds(status);
-        List<String> excludedSites = new ArrayList<>(ignoredSites);
+        excludedSites = new ArrayList<>(ignoredSites);
         boolean isolated = isIsolated(status);
         for (SiteStatus.Flow flow : status.flows()) {
             if (!isOriginDark(status, flow)) {
@@ -106,6 +108,21 @@ public final class Readiness {
     /** Returns what is not current, but no longer delays readiness. */
     public List<String> getExclusions() {
         return exclusions;
+    }
+
+    /** Returns the ignored and the unreachable sites, whose records are not awaited. */
+    public List<String> getExcludedSites() {
+        return excludedSites;
+    }
+
+    /** Adds the {@code groupCount} transactional groups whose position is later than the records from {@code site}. */
+    public void checkStrandedGroups(String site, int groupCount) {
+        if (groupCount > 0) {
+            addCondition(
+                    Condition.OUTPUT_STRANDED,
+                    "This site may lack the output of " + groupCount + " transactional groups of " + site
+                            + ", which `sitemirror audit` names. Rewind them with `sitemirror failover --consistent`.");
+        }
     }
 
     /** Returns whether an unreachable site is left out, which the reachable ones must confirm. */
@@ -221,7 +238,7 @@ public final class Readiness {
 
     /** Returns whether the positions are current. */
     private boolean checkPositions(CheckpointStatus checkpoint) {
-        if (checkpoint.initialImportComplete() && checkpoint.computeImportAgeMs() <= SiteStatus.MAX_CHECKPOINT_AGE_MS) {
+        if (checkpoint.hasCurrentPositions()) {
             return true;
         }
         failures.add("Positions from " + checkpoint.source() + " are "

@@ -1,10 +1,12 @@
 package io.sitemirror.worker.status;
 
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
@@ -47,18 +49,27 @@ public final class SiteAggregator {
             report.incidentCounts().forEach((kind, count) -> incidentCounts.merge(kind, count, Math::max));
         }
         incidentCounts.forEach((kind, count) -> problemCounts.merge(kind, count, Integer::sum));
+        List<SiteStatus.Peer> peers =
+                remoteSites.stream().map(aggregator::aggregatePeer).toList();
+        OutageProblems outages = new OutageProblems(peers, budgets, reports);
+        Set<Problem> problems = new LinkedHashSet<>(outages.listOutages());
+        problems.forEach(outage -> problemCounts.merge(outage.kind(), 1, Integer::sum));
+        reports.stream().flatMap(report -> report.problems().stream()).forEach(problem -> {
+            if (outages.coversProblem(problem)) {
+                problemCounts.computeIfPresent(problem.kind(), (kind, count) -> count > 1 ? count - 1 : null);
+            } else {
+                problems.add(problem);
+            }
+        });
         return new SiteStatus(
                 site,
                 workers,
                 remoteSites.stream().map(aggregator::aggregateFlow).toList(),
                 remoteSites.stream().map(aggregator::aggregateCheckpoints).toList(),
-                remoteSites.stream().map(aggregator::aggregatePeer).toList(),
+                peers,
                 budgets.stream().map(aggregator::aggregateLink).toList(),
                 problemCounts,
-                reports.stream()
-                        .flatMap(report -> report.problems().stream())
-                        .distinct()
-                        .toList(),
+                List.copyOf(problems),
                 incidentCounts);
     }
 

@@ -24,6 +24,22 @@ public record SiteStatus(
     /** The checkpoint age that P5 promises while a link is up. */
     public static final long MAX_CHECKPOINT_AGE_MS = 10_000;
 
+    /** A higher lag is a problem. */
+    public static final long MAX_LAG_MS = 10_000;
+
+    /** Returns the other sites to which no worker has a connection. */
+    public List<String> listUnreachableSites() {
+        return peers.stream()
+                .filter(peer -> peer.connectionCount() == 0)
+                .map(Peer::site)
+                .toList();
+    }
+
+    /** Returns whether the workers have an assignment and have all answered, so that no figure or problem is missing. */
+    public boolean hasAllReports() {
+        return workers.stream().allMatch(Worker::reachable) && workers.stream().anyMatch(Worker::leader);
+    }
+
     /** A member of the site. The figures of one that is not {@code reachable} are missing from all sums. */
     public record Worker(String address, boolean leader, boolean reachable) {}
 

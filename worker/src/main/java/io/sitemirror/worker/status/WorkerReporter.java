@@ -10,7 +10,6 @@ import java.util.function.Supplier;
 
 /** Builds the local worker's report from its recent samples and its problems. Thread-safe. */
 public final class WorkerReporter {
-    private static final long MAX_LAG_MS = 10_000;
     private static final int RETAINED_SAMPLES = 3;
     private static final int MAX_PROBLEMS_PER_KIND = 20;
 
@@ -60,13 +59,14 @@ public final class WorkerReporter {
     private List<Problem> listProblems(WorkerSample sample) {
         List<Problem> result = new ArrayList<>(problems.getProblems());
         sample.flows().stream()
-                .filter(flow -> flow.lagMs() > MAX_LAG_MS)
+                .filter(flow -> flow.lagMs() > SiteStatus.MAX_LAG_MS)
                 .forEach(
                         flow -> result.add(
                                 new Problem(
                                         "copy_lagging",
                                         flow.origin(),
-                                        "Copies are more than " + MAX_LAG_MS / 1000 + " s behind this origin.",
+                                        "Copies are more than " + SiteStatus.MAX_LAG_MS / 1000
+                                                + " s behind this origin.",
                                         "If the backlog does not shrink, check the link, and compare its budget with the load: `sitemirror check --site`.")));
         if (!problems.getIncidents().isLoaded()) {
             result.add(new Problem(

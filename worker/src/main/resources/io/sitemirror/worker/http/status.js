@@ -1,6 +1,7 @@
 import { HISTORY_MS, drawLineChart, drawSiteMap } from "./charts.js";
 
 const REFRESH_INTERVAL_MS = 1000;
+const OVERVIEW_INTERVAL_MS = 3000;
 const MAX_HEALTHY_LAG_MS = 5000;
 const MAX_HEALTHY_CHECKPOINT_AGE_MS = 10_000;
 
@@ -30,12 +31,27 @@ function createElement(name, children, properties = {}) {
   return element;
 }
 
-function renderTable(id, headings, rows, emptyText) {
+function createTable(headings, rows) {
   const createRow = (cellName, cells) => createElement("tr", cells.map((cell) => createElement(cellName, [cell])));
+  return createElement("table", [createRow("th", headings), ...rows.map((row) => createRow("td", row))]);
+}
+
+function renderTable(id, headings, rows, emptyText) {
   getElement(id).replaceChildren(
-    rows.length === 0
-      ? createElement("span", [emptyText], { className: "muted" })
-      : createElement("table", [createRow("th", headings), ...rows.map((row) => createRow("td", row))]),
+    rows.length === 0 ? createElement("span", [emptyText], { className: "muted" }) : createTable(headings, rows),
+  );
+}
+
+/** The worker formats these sections, as it does for `sitemirror status`. */
+function renderSections(id, sections) {
+  getElement(id).replaceChildren(
+    ...sections.map(({ title, lines, table }) =>
+      createElement("div", [
+        createElement("h2", [title]),
+        ...lines.map((line) => createElement("p", [line])),
+        ...(table.rows.length === 0 ? [] : [createTable(table.headings, table.rows)]),
+      ], { className: lines.length > 0 && table.rows.length === 0 ? "text" : "" }),
+    ),
   );
 }
 
@@ -135,6 +151,17 @@ async function refreshStatus() {
   setTimeout(refreshStatus, REFRESH_INTERVAL_MS);
 }
 
+async function refreshOverview() {
+  const ids = ["sites", "groups", "topics"];
+  try {
+    const overview = await fetchJson("overview");
+    ids.forEach((id) => renderSections(id, overview[id]));
+  } catch (error) {
+    ids.forEach((id) => renderTable(id, [], [], `The ${id} are unknown: ${error.message}`));
+  }
+  setTimeout(refreshOverview, OVERVIEW_INTERVAL_MS);
+}
+
 async function showPositions(groupId) {
   try {
     const table = await fetchJson(`positions?${new URLSearchParams({ group: groupId })}`);
@@ -152,3 +179,4 @@ lookupForm.addEventListener("submit", (event) => {
 lookupForm.elements.group.value = new URLSearchParams(location.search).get("group") ?? "";
 if (lookupForm.elements.group.value) lookupForm.requestSubmit();
 refreshStatus();
+refreshOverview();

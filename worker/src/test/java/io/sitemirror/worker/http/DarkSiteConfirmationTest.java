@@ -82,7 +82,9 @@ class DarkSiteConfirmationTest {
     private void startHarbor(int northConnectionCount) {
         List<PeerTraffic> traffic = List.of(createTraffic("north", northConnectionCount), createTraffic("east", 1));
         createService("harbor", new WorkerSample(0, List.of(), List.of(), traffic, List.of()))
-                .serve(Runnable::run);
+                .serve(Runnable::run, (peerSite, request) -> {
+                    throw new IOException("Unknown status request");
+                });
     }
 
     private List<String> listFailuresAtEast(String... ignoredSites) {

@@ -9,8 +9,11 @@ import io.sitemirror.worker.config.HostPort;
 import io.sitemirror.worker.coordination.Membership;
 import io.sitemirror.worker.coordination.SiteAssignment;
 import io.sitemirror.worker.coordination.WorkerInfo;
+import io.sitemirror.worker.overview.Audit;
+import io.sitemirror.worker.overview.AuditCache;
 import io.sitemirror.worker.position.query.FailoverReport;
 import io.sitemirror.worker.position.query.FailoverRun;
+import io.sitemirror.worker.position.query.GroupTotals;
 import io.sitemirror.worker.position.query.MoveRequest;
 import io.sitemirror.worker.proto.PositionsResponse;
 import io.sitemirror.worker.runtime.ObservableValue;
@@ -19,6 +22,7 @@ import io.sitemirror.worker.status.CheckpointStatus;
 import io.sitemirror.worker.status.FlowStatus;
 import io.sitemirror.worker.status.PeerTraffic;
 import io.sitemirror.worker.status.ProblemRegistry;
+import io.sitemirror.worker.status.Section;
 import io.sitemirror.worker.status.Table;
 import io.sitemirror.worker.status.WorkerReporter;
 import io.sitemirror.worker.status.WorkerSample;
@@ -70,7 +74,47 @@ class HttpEndpointsIT {
     private final Membership membership = new StaticMembership("harbor", SELF);
     private volatile HttpEndpoints.GroupReadiness groupReadiness =
             request -> createReport("billing", request.groupPattern());
+    private final FixedQueries queries = new FixedQueries();
     private HttpEndpoints endpoints;
+
+    private static final class FixedQueries implements SiteQueries {
+        volatile Map<String, Integer> strandedCounts = Map.of();
+
+        @Override
+        public Views describeSite() {
+            Section section = new Section(
+                    "<i>title", List.of("<u>line"), new Table(List.of("Group"), List.of(List.of("<s>cell"))));
+            return new Views(List.of(), List.of(section), List.of());
+        }
+
+        @Override
+        public AuditCache.Snapshot getExportedAudits() {
+            List<FailoverReport.Group> groups =
+                    createReport("billing", "RAISED").groups();
+            Audit audit = new Audit(
+                    "east",
+                    "harbor",
+                    List.of(),
+                    0,
+                    0L,
+                    0,
+                    List.of(),
+                    List.of("orders"),
+                    GroupTotals.countGroups(groups),
+                    groups);
+            return new AuditCache.Snapshot(List.of(audit), 3_000);
+        }
+
+        @Override
+        public Map<String, Integer> countStrandedGroups() {
+            return strandedCounts;
+        }
+
+        @Override
+        public boolean areGroupsNew(String groupPattern) {
+            return groupPattern.equals("new");
+        }
+    }
 
     @BeforeEach
     void startServer() throws IOException {
@@ -85,7 +129,8 @@ class HttpEndpointsIT {
         endpoints.serve(
                 status,
                 groupId -> new Table(List.of("Group"), List.of(List.of(groupId))),
-                request -> groupReadiness.checkGroups(request));
+                request -> groupReadiness.checkGroups(request),
+                queries);
         problems.countLostOffsets("offsets_deleted", 1);
         problems.reportDataLoss("offsets_deleted", "north.orders-0", "Deleted.", "Raise the retention.");
         problems.report("partition_blocked", "<img src=x>-0", "Too large.", "Raise the limit.");
@@ -110,6 +155,34 @@ class HttpEndpointsIT {
         assertThat(sendRequest("GET /ready?ignore=east&accept=stalled", "localhost"))
                 .startsWith("HTTP/1.1 200")
                 .contains("ready\n", "1 of 3000 partitions from north are stalled", "offsets_deleted=1");
+    }
+
+    @Test
+    void siteIsNotReadyWhileTheOutputOfAnUnawaitedSiteIsStranded() throws IOException {
+        String request = "GET /ready?ignore=east&accept=stalled";
+        assignWorker();
+        queries.strandedCounts = Map.of("north", 1, "east", 0);
+        assertThat(sendRequest(request, "localhost")).startsWith("HTTP/1.1 200");
+
+        queries.strandedCounts = Map.of("east", 2);
+
+        assertThat(sendRequest(request, "localhost"))
+                .startsWith("HTTP/1.1 503")
+                .contains("2 transactional groups of east", "--consistent", "accept=output_stranded");
+        assertThat(sendRequest(request + ",output_stranded", "localhost"))
+                .startsWith("HTTP/1.1 200")
+                .contains("2 transactional groups of east");
+    }
+
+    @Test
+    void startGateAdmitsANewGroupOnlyWhileAllSitesAnswer() throws IOException {
+        groupReadiness = request -> new FailoverReport("harbor", List.of(), List.of());
+        assertThat(sendRequest("GET /ready?group=new", "localhost")).startsWith("HTTP/1.1 200");
+        assertThat(sendRequest("GET /ready?group=unmirrored", "localhost")).startsWith("HTTP/1.1 503");
+
+        groupReadiness = request -> new FailoverReport("harbor", List.of("east"), List.of());
+
+        assertThat(sendRequest("GET /ready?group=new", "localhost")).startsWith("HTTP/1.1 409");
     }
 
     @Test
@@ -191,6 +264,8 @@ class HttpEndpointsIT {
 
         assertThat(metrics)
                 .contains("sitemirror_lag_seconds{origin=\"north\",site=\"harbor\"} 42.0")
+                .contains("sitemirror_peer_reachable{peer=\"east\",site=\"harbor\"} 0.0")
+                .contains("sitemirror_audit_groups{action=\"decide\",lost_site=\"east\",site=\"harbor\"} 1.0")
                 .doesNotContain("img");
         for (String file : List.of("alerts.yaml", "grafana-dashboard.json")) {
             assertThat(Documents.findAll(Documents.read(Path.of("monitoring", file)), "(sitemirror_\\w+)"))
@@ -235,6 +310,9 @@ class HttpEndpointsIT {
                         "<td>2,999 of 3,000</td>",
                         "<td>123,456</td>",
                         "<td>42.0 s</td>",
+                        "&lt;i&gt;title",
+                        "&lt;u&gt;line",
+                        "<td>&lt;s&gt;cell</td>",
                         "<polyline",
                         "<meter",
                         "<td>&lt;img src=x&gt;-0</td>",

@@ -3,6 +3,7 @@ package io.sitemirror.worker.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sitemirror.worker.overview.AuditCache;
 import io.sitemirror.worker.status.CatchUpStatus;
 import io.sitemirror.worker.status.FlowStatus;
 import io.sitemirror.worker.status.StoredAges;
@@ -44,7 +45,12 @@ class MetricsPageTest {
                 new StoredAges(Map.of(), Map.of(), Set.of(firstCopyOrigin), 1));
 
         byte[] page = MetricsPage.render(
-                        "harbor", true, List.of(), new WorkerReport(sample, sample, Map.of(), List.of(), Map.of()))
+                        "harbor",
+                        List.of(),
+                        true,
+                        List.of(),
+                        new WorkerReport(sample, sample, Map.of(), List.of(), Map.of()),
+                        new AuditCache.Snapshot(List.of(), 0))
                 .body();
 
         String labels = "{origin=\"north\",site=\"harbor\"} ";

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sitemirror.worker.position.query.FailoverReport;
 import io.sitemirror.worker.position.query.FailoverReport.State;
 import io.sitemirror.worker.position.query.MoveRequest.Mode;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -93,6 +95,37 @@ class PipelineMoveTest extends CommitScenario {
         moveJob(Mode.CONSISTENT_MOVE);
 
         assertThat(east.fetchPosition(JOB, ORIGIN)).isZero();
+    }
+
+    @Test
+    void readinessCountsAStrandedJobUntilItIsRewound() throws Exception {
+        runJob(30);
+        stopCopying();
+        runJob(10);
+        stopHarbor();
+        assertThat(countStrandedGroups()).isEqualTo(Map.of("north", 0, "harbor", 1));
+        restartWorkers(east);
+        assertThat(countStrandedGroups()).isEqualTo(Map.of("north", 0, "harbor", 1));
+
+        moveJob(Mode.CONSISTENT_MOVE);
+
+        assertThat(countStrandedGroups()).isEqualTo(Map.of("north", 0, "harbor", 0));
+    }
+
+    @Test
+    void readinessDoesNotCountAJobWhoseOutputHasArrived() throws Exception {
+        runJob(10);
+        mesh.advanceSeconds(10);
+        stopCopying();
+        stopHarbor();
+
+        assertThat(countStrandedGroups()).isEqualTo(Map.of("north", 0, "harbor", 0));
+    }
+
+    private Map<String, Integer> countStrandedGroups() throws IOException, InterruptedException {
+        return new SimulatedCommands(mesh, reports::add)
+                .createClient(east)
+                .countStrandedGroups(List.of("north", "harbor"));
     }
 
     private void runJob(int seconds) {

@@ -18,6 +18,7 @@ import io.sitemirror.worker.position.wire.MessageCompression;
 import io.sitemirror.worker.proto.GroupSummary;
 import io.sitemirror.worker.proto.PositionsRequest;
 import io.sitemirror.worker.proto.PositionsResponse;
+import io.sitemirror.worker.status.Json;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -91,7 +92,7 @@ record SimulatedCommands(AbstractMesh<?> mesh, Consumer<FailoverReport> onReport
             @Override
             public Connection connect(
                     String peerSite, HostPort address, Service service, Executor executor, ConnectionHandler handler) {
-                return new ClientConnection(SimulatedCommands.this, site, handler);
+                return new ClientConnection(SimulatedCommands.this, site, service, handler);
             }
         };
         return new PositionsClient(
@@ -108,10 +109,12 @@ record SimulatedCommands(AbstractMesh<?> mesh, Consumer<FailoverReport> onReport
                     public void sleep(long durationMs) {
                         mesh.simulation.advanceTime(Duration.ofMillis(durationMs));
                     }
-                });
+                },
+                Runnable::run);
     }
 
-    private record ClientConnection(SimulatedCommands commands, AbstractSite site, ConnectionHandler handler)
+    private record ClientConnection(
+            SimulatedCommands commands, AbstractSite site, Service service, ConnectionHandler handler)
             implements Connection {
         @Override
         public String getPeerSite() {
@@ -121,6 +124,10 @@ record SimulatedCommands(AbstractMesh<?> mesh, Consumer<FailoverReport> onReport
         @Override
         public void send(ByteBuf message) {
             try {
+                if (service == Service.STATUS) {
+                    handler.onMessage(Unpooled.wrappedBuffer(Json.encode(createStatus())));
+                    return;
+                }
                 PositionsResponse response =
                         commands.sendRequest(site, PositionsRequest.parseFrom(ByteBufUtil.getBytes(message)));
                 handler.onMessage(Unpooled.wrappedBuffer(MessageCompression.compress(response)));
@@ -129,6 +136,15 @@ record SimulatedCommands(AbstractMesh<?> mesh, Consumer<FailoverReport> onReport
             } finally {
                 message.release();
             }
+        }
+
+        /** Returns the part of a site's status that an assessment reads. */
+        private Map<String, Object> createStatus() {
+            return Map.of(
+                    "flows",
+                    site.findLagsMs().entrySet().stream()
+                            .map(lag -> Map.of("origin", lag.getKey(), "lag_ms", lag.getValue()))
+                            .toList());
         }
 
         @Override
@@ -149,6 +165,9 @@ record SimulatedCommands(AbstractMesh<?> mesh, Consumer<FailoverReport> onReport
                 continue;
             }
             responses.put(site, PositionsResponse.newBuilder());
+            if (request.getOmittedSitesList().contains(site.name)) {
+                continue;
+            }
             for (AbstractSite.Worker worker : site.workers) {
                 PositionsRequest.Builder forwarded = site.equals(local)
                         ? request.toBuilder()

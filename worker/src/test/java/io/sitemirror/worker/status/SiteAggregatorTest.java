@@ -3,9 +3,13 @@ package io.sitemirror.worker.status;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.worker.status.SiteAggregator.LinkBudget;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SiteAggregatorTest {
     private static final List<SiteStatus.Worker> WORKERS =
@@ -35,6 +39,48 @@ class SiteAggregatorTest {
     void hasNoBacklogWhileAWorkerDoesNotAnswer() {
         assertThat(aggregate(WORKERS, createReport(0, 0)).flows().get(0).backlogRecords())
                 .isNull();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, false", "0, true", "1, true"})
+    void outageIsOneProblem(int connectionCount, boolean siteReported) {
+        WorkerReport report = createOutageReport(connectionCount, siteReported);
+
+        SiteStatus status = aggregate(WORKERS, report, report);
+
+        assertThat(status.problems()).map(Problem::kind).containsExactly("site_unreachable", "partition_blocked");
+        assertThat(status.problemCounts()).isEqualTo(Map.of("site_unreachable", 1, "partition_blocked", 2));
+    }
+
+    @Test
+    void problemsOfAReachableSiteStaySeparate() {
+        WorkerReport report = createOutageReport(1, false);
+
+        assertThat(aggregate(WORKERS, report).problems()).isEqualTo(report.problems());
+    }
+
+    private static WorkerReport createOutageReport(int connectionCount, boolean siteReported) {
+        WorkerSample sample = new WorkerSample(
+                0,
+                List.of(),
+                List.of(),
+                List.of(new PeerTraffic("north", "records", connectionCount, 0, 0)),
+                List.of());
+        List<Problem> problems = new ArrayList<>(List.of(
+                new Problem("budget_lease_missing", "uplink", "", ""),
+                new Problem("checkpoints_stale", "north", "", ""),
+                new Problem("copy_lagging", "north", "", ""),
+                new Problem("origin_worker_unreachable", "north n:1", "", ""),
+                new Problem("partition_blocked", "north.orders-0", "", "")));
+        if (siteReported) {
+            problems.add(new Problem("site_unreachable", "north", "", ""));
+        }
+        return new WorkerReport(
+                sample,
+                sample,
+                problems.stream().collect(Collectors.toMap(Problem::kind, problem -> 1)),
+                problems,
+                Map.of());
     }
 
     private static SiteStatus aggregate(List<SiteStatus.Worker> workers, WorkerReport... reports) {

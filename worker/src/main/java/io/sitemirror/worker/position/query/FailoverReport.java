@@ -2,6 +2,7 @@ package io.sitemirror.worker.position.query;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
@@ -28,65 +29,69 @@ public record FailoverReport(String target, List<String> unreachableSites, List<
             State.OUTPUT_STRANDED,
             State.SUBSCRIPTION_UNKNOWN));
 
-    private static final Set<State> STARTABLE_STATES =
-            EnumSet.of(State.SOURCE_UNREACHABLE, State.INEXACT, State.REWOUND, State.SEEDED, State.READY);
-
     /** The first of these conditions that applies to a group. */
     public enum State {
         /** Share groups are not mirrored. */
-        SHARE_GROUP,
+        SHARE_GROUP(Action.DECIDE),
         /** The group consumes independently at several sites. */
-        CONFLICT,
+        CONFLICT(Action.RESOLVE),
         /** The group has members or recent commits at another site. */
-        ACTIVE_AT_SOURCE,
+        ACTIVE_AT_SOURCE(Action.STOP),
         /** The target's brokers refuse the group's positions. */
-        REJECTED,
+        REJECTED(Action.REPAIR),
         /** The group has committed no valid offset, so its reset policy decides where it starts. */
-        NO_POSITION,
+        NO_POSITION(Action.DECIDE),
         /** The target lacks a topic, or records that the group has processed. */
-        COPY_BEHIND,
+        COPY_BEHIND(Action.WAIT),
         /** The last commits are not yet known to be translated. */
-        CHECKPOINT_PENDING,
+        CHECKPOINT_PENDING(Action.WAIT),
         /** Members at the target, which may be dead, or recent commits keep some positions from being translated. */
-        ACTIVE_AT_TARGET,
+        ACTIVE_AT_TARGET(Action.STOP),
         /** The group is a Kafka Streams application whose state stores would not follow its positions. */
-        STATEFUL_STREAMS,
+        STATEFUL_STREAMS(Action.DECIDE),
         /** The target has deleted records that the group has not processed, or the subscription would miss a topic. */
-        WOULD_SKIP,
+        WOULD_SKIP(Action.DECIDE),
         /** The group has positions that are not mirrored to the target. */
-        PARTLY_MIRRORED,
+        PARTLY_MIRRORED(Action.DECIDE),
         /** The command chose one of a conflict's positions, so the move may skip or repeat records. */
-        CONFLICT_RESOLVED,
+        CONFLICT_RESOLVED(Action.DECIDE),
         /** The sites hold different records of a partition, so the move may skip or repeat records. */
-        DIVERGED,
+        DIVERGED(Action.DECIDE),
         /** The position of a transactional job is later than the output that the target holds of an unreachable site. */
-        OUTPUT_STRANDED,
+        OUTPUT_STRANDED(Action.REWIND),
         /** Nothing shows which partitions the group would read at the target, so the move may skip records. */
-        SUBSCRIPTION_UNKNOWN,
+        SUBSCRIPTION_UNKNOWN(Action.DECLARE),
         /** The group can start at the target, and repeats what it processed after the last checkpoint. */
-        SOURCE_UNREACHABLE,
+        SOURCE_UNREACHABLE(Action.START),
         /** A checkpoint may precede the commit that it was converted from, so the move may repeat records. */
-        INEXACT,
+        INEXACT(Action.START),
         /** A rewind at one site is below what the group has processed at another. */
-        REWOUND,
+        REWOUND(Action.START),
         /** A partition without a commit starts at its seed, which may precede the group's start at the source. */
-        SEEDED,
+        SEEDED(Action.START),
         /** The group can start at the target with no skip and no repeat. */
-        READY;
+        READY(Action.START);
+
+        private final Action action;
+
+        State(Action action) {
+            this.action = action;
+        }
+
+        public Action getAction() {
+            return action;
+        }
 
         /** Returns whether {@code failover} waits for this state to end. */
         public boolean isPending() {
-            return this == CONFLICT
-                    || this == ACTIVE_AT_SOURCE
-                    || this == COPY_BEHIND
-                    || this == CHECKPOINT_PENDING
-                    || this == ACTIVE_AT_TARGET;
+            return action == Action.RESOLVE || action == Action.STOP || action == Action.WAIT;
         }
     }
 
     /**
      * One group. Topics have their names at the target.
      *
+     * @param action the most urgent one among the states of all {@code findings}
      * @param findings all causes, of which the first determines {@code state}
      * @param sources the other sites whose checkpoints are current
      * @param activeSites all sites at which the group has members or recent commits
@@ -106,6 +111,7 @@ public record FailoverReport(String target, List<String> unreachableSites, List<
     public record Group(
             String group,
             State state,
+            Action action,
             List<Verdict.Finding> findings,
             List<String> sources,
             List<String> activeSites,
@@ -123,7 +129,26 @@ public record FailoverReport(String target, List<String> unreachableSites, List<
             List<String> raisedUnreadTopics,
             List<String> topicsOutsideTopology,
             List<String> unreadForeignTopics,
-            List<String> conflictSites) {}
+            List<String> conflictSites) {
+        /** Orders by action, then by the records that a start skips and repeats, of which an unknown count is the highest. */
+        public static final Comparator<Group> WORST_FIRST = Comparator.comparing(Group::action)
+                .thenComparing(Group::skippedRecordCount, Comparator.nullsFirst(Comparator.reverseOrder()))
+                .thenComparing(Group::repeatedRecordCount, Comparator.nullsFirst(Comparator.reverseOrder()))
+                .thenComparing(
+                        Comparator.comparingInt(Group::clampedPositionCount).reversed())
+                .thenComparing(Group::state)
+                .thenComparing(Group::group);
+
+        /** Returns the distinct states of the findings, or only {@code READY}. */
+        public List<State> listStates() {
+            return findings.isEmpty()
+                    ? List.of(State.READY)
+                    : findings.stream()
+                            .map(finding -> finding.cause().getState())
+                            .distinct()
+                            .toList();
+        }
+    }
 
     /** Returns whether there are groups, and all can start at the target with no skip and no repeat. */
     public boolean isReady() {
@@ -178,7 +203,7 @@ public record FailoverReport(String target, List<String> unreachableSites, List<
     private static Stream<Verdict.Finding> selectRefusals(Group group, Set<State> acceptedStates) {
         return group.findings().stream().filter(finding -> {
             State state = finding.cause().getState();
-            return !STARTABLE_STATES.contains(state) && !acceptedStates.contains(state);
+            return state.getAction() != Action.START && !acceptedStates.contains(state);
         });
     }
 

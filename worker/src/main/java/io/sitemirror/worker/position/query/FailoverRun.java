@@ -95,8 +95,7 @@ public final class FailoverRun {
         answeredSites.addAll(response.getCompleteSitesList());
         MoveSites sites = new MoveSites(response, target, source, answeredSites, queryMs, elapsedMs);
         recordSentCommands();
-        Map<String, List<GroupSummary>> summaries = response.getGroupsList().stream()
-                .collect(Collectors.groupingBy(GroupSummary::getGroup, TreeMap::new, Collectors.toList()));
+        Map<String, List<GroupSummary>> summaries = indexSummaries(response);
         if (!sites.isReachable(target)) {
             GroupMatcher.listNamedGroups(request.groupPattern()).stream()
                     .filter(group -> !sites.selectGroup(group).isReachable(target))
@@ -116,6 +115,36 @@ public final class FailoverRun {
                         .anyMatch(group -> mayImprove(group, sites)
                                 || (hasNewTopics && !group.raisedUnreadTopics().isEmpty()));
         return new FailoverReport(target, sites.listUnreachableSources(), groups);
+    }
+
+    /** Assesses the groups of {@code response} that depend on each lost site of {@code loss}, in their order. */
+    List<AffectedGroups> assessLosses(PositionsResponse response, LossRequest loss, long queryMs) {
+        MoveSites sites = new MoveSites(response, target, null, Set.of(), queryMs, Long.MAX_VALUE);
+        Map<String, List<GroupSummary>> summaries = indexSummaries(response);
+        List<AffectedGroups> results = new ArrayList<>();
+        for (String lostSite : loss.lostSites()) {
+            MoveSites survivors = sites.assumeLoss(lostSite);
+            List<MoveAssessor> assessors = summaries.entrySet().stream()
+                    .map(entry -> new MoveAssessor(
+                            survivors.selectGroup(entry.getKey()), entry.getKey(), entry.getValue(), Set.of(), lagsMs))
+                    .filter(assessor -> assessor.dependsOn(lostSite) || assessor.isUndescribed())
+                    .toList();
+            List<FailoverReport.Group> groups = assessors.stream()
+                    .map(assessor -> assessor.assessMove(request.acceptedStates()))
+                    .toList();
+            results.add(new AffectedGroups(
+                    lostSite,
+                    sites.listUnreachableSources(),
+                    GroupTotals.countGroups(groups),
+                    (int) assessors.stream().filter(MoveAssessor::isUnverified).count(),
+                    AffectedGroups.selectWorstGroups(groups.stream(), loss.maxGroupCount())));
+        }
+        return results;
+    }
+
+    private static Map<String, List<GroupSummary>> indexSummaries(PositionsResponse response) {
+        return response.getGroupsList().stream()
+                .collect(Collectors.groupingBy(GroupSummary::getGroup, TreeMap::new, Collectors.toList()));
     }
 
     /** Returns whether a further query could improve the state of any group in the last report. */

@@ -101,9 +101,7 @@ final class MoveAssessor {
      * far. By accepting {@code OUTPUT_STRANDED}, it also declines to wait for output that can still arrive.
      */
     FailoverReport.Group assessMove(Set<State> acceptedStates) {
-        if (!sites.isReachable(sites.target)
-                || local.getFailed()
-                || others.stream().anyMatch(GroupSummary::getFailed)) {
+        if (isUndescribed()) {
             addFinding(true, Cause.NOT_DESCRIBED);
         } else if (local.getShareGroup() || hasRemote(GroupSummary::getShareGroup)) {
             addFinding(true, Cause.SHARE_GROUP);
@@ -112,7 +110,7 @@ final class MoveAssessor {
             addFinding(local.getConflictSitesList(), Cause.CONFLICT);
             assessSkips();
         } else {
-            addFinding(listActiveSites(others), Cause.ACTIVE_AT_SOURCE);
+            addFinding(listActiveSources(), Cause.ACTIVE_AT_SOURCE);
             addFinding(countPositions(TranslationState.REJECTED) > 0, Cause.REJECTED);
             addFinding(
                     needsSeeds() ? local.getUnseededTopicsList() : List.of(),
@@ -137,10 +135,32 @@ final class MoveAssessor {
         return createReport(new Verdict(findings));
     }
 
+    /** Returns whether the group runs at {@code site}, or runs nowhere and has last run there. */
+    boolean dependsOn(String site) {
+        List<String> activeSites = listAllActiveSites();
+        return activeSites.isEmpty()
+                ? local.getSourcesList().contains(site)
+                        || (countAllPositions() == 0
+                                && hasRemote(
+                                        remote -> remote.getSite().equals(site) && !remote.getWithoutLocalClients()))
+                : activeSites.contains(site);
+    }
+
+    boolean isUndescribed() {
+        return !sites.isReachable(sites.target)
+                || local.getFailed()
+                || others.stream().anyMatch(GroupSummary::getFailed);
+    }
+
+    /** Returns whether a site's summary lacks a result that could be a further finding. */
+    boolean isUnverified() {
+        return isUndescribed() || local.getLookupPending() || hasRemote(GroupSummary::getLookupPending);
+    }
+
     /** Returns whether the group is in a conflict among the sites of this move, and runs at the target or is known to have stopped. */
     boolean canResolveConflict() {
         List<String> participants = local.getConflictSitesList();
-        List<String> activeSites = listActiveSites(others);
+        List<String> activeSites = listActiveSources();
         boolean stopped = activeSites.isEmpty()
                 && participants.stream().allMatch(site -> sites.isReachable(site) || sites.isDark(site, local));
         return !participants.isEmpty()
@@ -152,7 +172,7 @@ final class MoveAssessor {
     boolean canConfirmMove() {
         return (local.getDeletionPending() || local.getOffsetsProtected())
                 && local.getConflictSitesCount() == 0
-                && listActiveSites(others).isEmpty();
+                && listActiveSources().isEmpty();
     }
 
     /** Returns the times to which a consistent move must rewind the group, by source, or none while it runs or is in conflict. */
@@ -162,7 +182,7 @@ final class MoveAssessor {
                 .removeIf(site -> !isLost(site)
                         || local.getActive()
                         || local.getConflictSitesCount() > 0
-                        || !listActiveSites(others).isEmpty());
+                        || !listActiveSources().isEmpty());
         return timesMs;
     }
 
@@ -192,7 +212,8 @@ final class MoveAssessor {
         addFinding(awaitedTopics.stream().filter(arrives.negate()).toList(), Cause.TOPIC_WITHOUT_OFFSET);
         addFinding(
                 isLookupPending()
-                        || hasRemote(remote -> remote.getLookupPending() || !sites.isTranslated(remote, local))
+                        || hasRemote(remote -> remote.getLookupPending()
+                                || !(sites.isTranslated(remote, local) || sites.isAssumedLost(remote.getSite())))
                         || !darkSources.containsAll(sites.listUnreachableSources()),
                 Cause.CHECKPOINT_PENDING);
         addFinding(
@@ -202,7 +223,9 @@ final class MoveAssessor {
     }
 
     private void assessSkips() {
-        addFinding(local.getStatefulStreams() || hasRemote(GroupSummary::getStatefulStreams), Cause.STATEFUL_STREAMS);
+        addFinding(
+                (local.getStatefulStreams() || hasRemote(GroupSummary::getStatefulStreams)) && !restartsInPlace(),
+                Cause.STATEFUL_STREAMS);
         addFinding(countPositions(TranslationState.RAISED) > 0, Cause.POSITION_RAISED);
         addFinding(local.getBelowLogStart(), Cause.OFFSET_BELOW_LOG_START);
         addFinding(mergeTopics(GroupSummary::getMissedTopicsList), Cause.TOPIC_MISSED);
@@ -228,8 +251,15 @@ final class MoveAssessor {
         addFinding(countPositions(TranslationState.DIVERGED) > 0 || local.getGapAhead(), Cause.DIVERGED);
     }
 
+    /** Returns whether the group has last committed at the target and runs nowhere else, so that its state need not move. */
+    private boolean restartsInPlace() {
+        return countPositions(TranslationState.LOCAL) > 0
+                && local.getCommitSourcesList().equals(List.of(sites.target))
+                && listAllActiveSites().stream().allMatch(sites.target::equals);
+    }
+
     private void assessRepeats() {
-        addFinding(darkSources, Cause.SOURCE_UNREACHABLE);
+        addFinding(darkSources.stream().filter(this::mayHaveLaterCommits).toList(), Cause.SOURCE_UNREACHABLE);
         addFinding(local.getInexact(), Cause.INEXACT);
         addFinding(local.getDeletedAtLastSite() || changes.contains(Change.DELETION_UNDONE), Cause.DELETION_UNDONE);
         addFinding(local.getOffsetsProtected(), Cause.OFFSETS_PROTECTED);
@@ -244,12 +274,20 @@ final class MoveAssessor {
                 Cause.SEEDED);
     }
 
+    /** Only a site whose loss is assumed can confirm that the group has stopped there at the target's checkpoint. */
+    private boolean mayHaveLaterCommits(String darkSite) {
+        return !sites.isReachable(darkSite)
+                || hasRemote(remote -> remote.getSite().equals(darkSite)
+                        && (remote.getActive() || !sites.isTranslated(remote, local)));
+    }
+
     /** Returns the topics of which only a declaration can tell what the group would read at the target. */
     private List<String> listUnverifiedTopics() {
         // A source knows the last subscription, and the target what the group has read at other sites.
         Stream<String> renamedTopics = mergeTopics(GroupSummary::getUnverifiedTopicsList).stream()
                 .filter(topic -> !local.getVerifiedTopicsList().contains(topic));
-        boolean sourceSilent = local.getSourcesList().stream().anyMatch(site -> !sites.isReachable(site));
+        boolean sourceSilent =
+                local.getSourcesList().stream().anyMatch(site -> !sites.isReachable(site) || sites.isAssumedLost(site));
         return sortNames(Stream.of(
                         renamedTopics,
                         local.getIncompleteTopicsList().stream(),
@@ -290,9 +328,10 @@ final class MoveAssessor {
         return new FailoverReport.Group(
                 group,
                 verdict.getState(),
+                verdict.getAction(),
                 verdict.findings(),
                 sources,
-                listActiveSites(Stream.concat(Stream.of(local), others.stream()).toList()),
+                listAllActiveSites(),
                 sources.stream().allMatch(local::containsAgeMs)
                         ? sources.stream().map(local::getAgeMsOrThrow).reduce(0L, Math::max)
                         : null,
@@ -383,8 +422,17 @@ final class MoveAssessor {
         return sortNames(remotes.stream().map(topics).flatMap(List::stream));
     }
 
-    private static List<String> listActiveSites(List<GroupSummary> summaries) {
-        return sortNames(summaries.stream().filter(GroupSummary::getActive).map(GroupSummary::getSite));
+    /** Returns the other sites at which the group runs and would continue to. */
+    private List<String> listActiveSources() {
+        return listAllActiveSites().stream()
+                .filter(site -> !site.equals(sites.target) && !sites.isAssumedLost(site))
+                .toList();
+    }
+
+    private List<String> listAllActiveSites() {
+        return sortNames(Stream.concat(Stream.of(local), others.stream())
+                .filter(GroupSummary::getActive)
+                .map(GroupSummary::getSite));
     }
 
     private static List<String> sortNames(Stream<String> names) {

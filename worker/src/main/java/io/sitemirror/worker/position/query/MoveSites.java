@@ -21,6 +21,9 @@ final class MoveSites {
     /** The group may have moved to a site since that became unreachable, so every site counts unless one is named. */
     final List<String> sources;
 
+    /** A site that counts as dark and as running no group, even if it has answered; or null. */
+    private final @Nullable String lostSite;
+
     private final PositionsResponse response;
     private final List<String> allSites;
     private final Set<String> completeSites;
@@ -45,6 +48,7 @@ final class MoveSites {
             long queryMs,
             long elapsedMs) {
         this.response = response;
+        lostSite = null;
         this.target = target;
         this.answeredSites = answeredSites;
         this.queryMs = queryMs;
@@ -61,7 +65,8 @@ final class MoveSites {
                         Collectors.flatMapping(readers -> readers.getGroupsList().stream(), Collectors.toSet())));
     }
 
-    private MoveSites(MoveSites other, Set<String> completeSites) {
+    private MoveSites(MoveSites other, Set<String> completeSites, @Nullable String lostSite) {
+        this.lostSite = lostSite;
         this.completeSites = completeSites;
         response = other.response;
         target = other.target;
@@ -85,7 +90,17 @@ final class MoveSites {
                                                 .filter(covered ->
                                                         covered.getGroupsList().contains(group))
                                                 .map(SiteGroups::getSite))
-                                .collect(Collectors.toSet()));
+                                .collect(Collectors.toSet()),
+                        lostSite);
+    }
+
+    /** Returns these sites as they would be if {@code site} failed now. What it has answered remains evidence. */
+    MoveSites assumeLoss(String site) {
+        return new MoveSites(this, completeSites, site);
+    }
+
+    boolean isAssumedLost(String site) {
+        return site.equals(lostSite);
     }
 
     boolean isConfigured(String site) {
@@ -106,9 +121,10 @@ final class MoveSites {
 
     /** A source that stops answering during a planned move does not turn it into an unplanned one. */
     boolean isDark(String site, GroupSummary local) {
-        return !isReachable(site)
-                && !answeredSites.contains(site)
-                && local.getAgeMsOrDefault(site, Long.MAX_VALUE) > MIN_DARK_SOURCE_AGE_MS;
+        return isAssumedLost(site)
+                || (!isReachable(site)
+                        && !answeredSites.contains(site)
+                        && local.getAgeMsOrDefault(site, Long.MAX_VALUE) > MIN_DARK_SOURCE_AGE_MS);
     }
 
     /** Returns the origin of the target's {@code topic}. */

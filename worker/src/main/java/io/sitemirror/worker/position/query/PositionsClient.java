@@ -3,12 +3,13 @@ package io.sitemirror.worker.position.query;
 import io.sitemirror.worker.config.HostPort;
 import io.sitemirror.worker.link.Requests;
 import io.sitemirror.worker.link.Service;
-import io.sitemirror.worker.link.SiteStatusRequest;
+import io.sitemirror.worker.link.StatusRequest;
 import io.sitemirror.worker.link.Transport;
 import io.sitemirror.worker.position.core.TranslationState;
 import io.sitemirror.worker.position.wire.MessageCompression;
 import io.sitemirror.worker.proto.PositionsRequest;
 import io.sitemirror.worker.proto.PositionsResponse;
+import io.sitemirror.worker.runtime.DaemonThreads;
 import io.sitemirror.worker.status.SiteStatus;
 import java.io.IOException;
 import java.time.Duration;
@@ -18,9 +19,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** The blocking client behind the {@code positions} and {@code failover} commands. It talks to one site's workers. */
 public final class PositionsClient {
@@ -28,18 +34,33 @@ public final class PositionsClient {
     static final long MIN_POLL_INTERVAL_MS = 500;
     private static final int MAX_ATTEMPT_COUNT = 10;
 
+    /** The target, the sources, the forwarding worker and the caller can then each work on a page. */
+    private static final int CONCURRENT_PAGE_COUNT = 4;
+
+    /** A response that reflects the lookups of its query, and the time that bounds the interval between its summaries. */
+    private record TimedResponse(PositionsResponse response, long queryMs) {}
+
     final PollingClock clock;
 
+    private final Executor pageExecutor;
     private final Transport transport;
     private final String site;
     private final List<HostPort> workers;
 
     /** Creates a client for {@code site}, whose identity {@code transport} must have. */
     public PositionsClient(Transport transport, String site, List<HostPort> workers) {
-        this(transport, site, workers, PollingClock.SYSTEM);
+        this(
+                transport,
+                site,
+                workers,
+                PollingClock.SYSTEM,
+                Executors.newFixedThreadPool(
+                        CONCURRENT_PAGE_COUNT, task -> DaemonThreads.createThread("group-pages", task)));
     }
 
-    public PositionsClient(Transport transport, String site, List<HostPort> workers, PollingClock clock) {
+    public PositionsClient(
+            Transport transport, String site, List<HostPort> workers, PollingClock clock, Executor pageExecutor) {
+        this.pageExecutor = pageExecutor;
         this.clock = clock;
         this.transport = transport;
         this.site = site;
@@ -69,6 +90,9 @@ public final class PositionsClient {
 
     /** Reports what a start of the matching groups at this site would do now. It waits only for the seeds that it causes. */
     public FailoverReport planFailover(MoveRequest request) throws IOException, InterruptedException {
+        if (request.mode() == MoveRequest.Mode.PREVIEW) {
+            return previewFailover(request);
+        }
         FailoverRun run = new FailoverRun(site, request);
         FailoverReport report = assessFailover(run, Long.MAX_VALUE);
         int maxQueryCount = run.hasCommands() ? MAX_ATTEMPT_COUNT : 0;
@@ -100,27 +124,102 @@ public final class PositionsClient {
         }
     }
 
+    /** Returns the groups that depend on each lost site of {@code request}, in their order. It changes nothing. */
+    public List<AffectedGroups> assessLosses(LossRequest request) throws IOException, InterruptedException {
+        UnaryOperator<PositionsRequest> restrict = query -> query.toBuilder()
+                .addAllOmittedSites(request.omittedSites())
+                .setTransactionalOnly(request.transactionalOnly())
+                .build();
+        List<List<AffectedGroups>> pages = previewPages(
+                request.move(),
+                query -> sendUntilComplete(restrict.apply(query)),
+                (run, page) -> run.assessLosses(page.response(), request, page.queryMs()));
+        return IntStream.range(0, request.lostSites().size())
+                .mapToObj(index -> AffectedGroups.mergePages(
+                        pages.stream().map(page -> page.get(index)).toList(), request.maxGroupCount()))
+                .toList();
+    }
+
+    /** Returns the groups that would be {@code OUTPUT_STRANDED} if one of {@code otherSites} were lost. It asks none of those. */
+    public Map<String, Integer> countStrandedGroups(List<String> otherSites) throws IOException, InterruptedException {
+        LossRequest request = new LossRequest(
+                MoveRequest.createPreview(".*"), otherSites, otherSites, /* transactionalOnly= */ true, 0);
+        return assessLosses(request).stream()
+                .collect(Collectors.toMap(
+                        AffectedGroups::lostSite,
+                        groups -> groups.totals().stateCounts().getOrDefault(FailoverReport.State.OUTPUT_STRANDED, 0)));
+    }
+
+    /** Returns whether every other site confirms that no matching group has members or offsets there. */
+    public boolean areGroupsUnknownElsewhere(String groupPattern) throws IOException, InterruptedException {
+        PositionsResponse response = sendRequest(PositionsRequest.newBuilder()
+                .setGroupPattern(groupPattern)
+                .setIncludeUndescribed(true)
+                .build());
+        return response.getCompleteSitesList().containsAll(response.getSitesList())
+                && response.getGroupsList().stream()
+                        .allMatch(summary -> summary.getSite().equals(site));
+    }
+
+    private FailoverReport previewFailover(MoveRequest request) throws IOException, InterruptedException {
+        List<FailoverReport> pages = previewPages(
+                request,
+                this::sendUntilComplete,
+                (run, page) -> run.applyResponse(page.response(), page.queryMs(), Long.MAX_VALUE));
+        return new FailoverReport(
+                site,
+                pages.stream()
+                        .flatMap(page -> page.unreachableSites().stream())
+                        .distinct()
+                        .sorted()
+                        .toList(),
+                pages.stream()
+                        .flatMap(page -> page.groups().stream())
+                        .sorted(Comparator.comparing(FailoverReport.Group::group))
+                        .toList());
+    }
+
+    /** A preview sends no commands, so each page has a run of its own. */
+    private <T> List<T> previewPages(
+            MoveRequest request, PagedQuery.Sender sender, BiFunction<FailoverRun, TimedResponse, T> assessPage)
+            throws IOException, InterruptedException {
+        return new PagedQuery(sender, clock, pageExecutor)
+                .readPages(new FailoverRun(site, request).createRequest(), (response, startMs, pageSender) -> {
+                    FailoverRun run = new FailoverRun(site, request);
+                    return assessPage.apply(run, completeResponse(run, response, startMs, pageSender));
+                });
+    }
+
     private FailoverReport assessFailover(FailoverRun run, long elapsedMs) throws IOException, InterruptedException {
-        long queryStartMs = clock.getMonotonicTimeMs();
-        PositionsResponse response = sendRequest(run.createRequest());
+        long startMs = clock.getMonotonicTimeMs();
+        TimedResponse result = completeResponse(run, sendRequest(run.createRequest()), startMs, this::sendRequest);
+        return run.applyResponse(result.response(), result.queryMs(), elapsedMs);
+    }
+
+    /** Repeats the query as {@code run} requires, and gives it the lags. */
+    private TimedResponse completeResponse(
+            FailoverRun run, PositionsResponse firstResponse, long startMs, PagedQuery.Sender sender)
+            throws IOException, InterruptedException {
+        long queryStartMs = startMs;
+        PositionsResponse response = firstResponse;
         if (run.needsSecondQuery(response)) {
             clock.sleep(MIN_POLL_INTERVAL_MS);
             queryStartMs = clock.getMonotonicTimeMs();
-            response = sendRequest(run.createRequest());
+            response = sender.sendRequest(run.createRequest());
         }
         if (run.addSeededTopics(response)) {
             queryStartMs = clock.getMonotonicTimeMs();
-            response = sendRequest(run.createRequest());
+            response = sender.sendRequest(run.createRequest());
         }
         long queryMs = getElapsedMs(queryStartMs);
         if (FailoverRun.needsLags(response)) {
             run.setLags(fetchLagsMs());
         }
-        return run.applyResponse(response, queryMs, elapsedMs);
+        return new TimedResponse(response, queryMs);
     }
 
     private Map<String, Long> fetchLagsMs() throws IOException, InterruptedException {
-        return sendToAnyWorker(worker -> SiteStatusRequest.send(transport, site, worker, REQUEST_TIMEOUT))
+        return sendToAnyWorker(worker -> StatusRequest.SITE_STATUS.send(transport, site, worker, REQUEST_TIMEOUT))
                 .flows()
                 .stream()
                 .collect(Collectors.toMap(SiteStatus.Flow::origin, SiteStatus.Flow::lagMs));
@@ -129,7 +228,7 @@ public final class PositionsClient {
     PositionsResponse sendRequest(PositionsRequest request) throws IOException, InterruptedException {
         return request.hasGroup()
                 ? sendUntilComplete(request)
-                : PagedQuery.queryPages(request, this::sendUntilComplete, clock);
+                : new PagedQuery(this::sendUntilComplete, clock, pageExecutor).queryAllPages(request);
     }
 
     private PositionsResponse sendUntilComplete(PositionsRequest request) throws IOException, InterruptedException {

@@ -22,8 +22,13 @@ public record StreamsDetector(NavigableSet<String> internalTopics) {
                         catalog.remoteTopics().values().stream()
                                 .map(copy -> copy.origin().name()))
                 .flatMap(names -> names)
-                .filter(name -> name.endsWith("-changelog") || name.endsWith("-repartition"))
+                .filter(StreamsDetector::isInternalTopic)
                 .collect(Collectors.<String, TreeSet<String>>toCollection(TreeSet::new)));
+    }
+
+    /** Returns whether {@code name} is that of a topic which a Kafka Streams application creates for itself. */
+    public static boolean isInternalTopic(String name) {
+        return name.endsWith("-changelog") || name.endsWith("-repartition");
     }
 
     public boolean isStatefulApplication(String group, Stream<String> commitMetadata) {

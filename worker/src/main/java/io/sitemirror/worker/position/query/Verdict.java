@@ -126,6 +126,13 @@ public record Verdict(List<Finding> findings) {
         return findings.isEmpty() ? State.READY : findings.get(0).cause().getState();
     }
 
+    Action getAction() {
+        return findings.stream()
+                .map(finding -> finding.cause().getState().getAction())
+                .min(Comparator.naturalOrder())
+                .orElse(Action.START);
+    }
+
     boolean hasCause(Cause cause) {
         return findings.stream().anyMatch(finding -> finding.cause() == cause);
     }

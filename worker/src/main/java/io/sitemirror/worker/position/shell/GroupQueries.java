@@ -38,6 +38,7 @@ record GroupQueries(GroupTable table, PositionSummary summary, PartitionView vie
         List<TrackedGroup> groups = request.hasGroup()
                 ? Stream.ofNullable(table.groups.get(request.getGroup())).toList()
                 : table.groups.values().stream()
+                        .filter(group -> group.hasTransactions || !request.getTransactionalOnly())
                         .filter(group -> query.selector().test(group.getName()))
                         .toList();
         if (local && response.getRequiredPageCountsCount() > 0) {
@@ -63,6 +64,11 @@ record GroupQueries(GroupTable table, PositionSummary summary, PartitionView vie
                         .setActive(true);
             }
             if ((group.getPositionCount() == 0 && !group.isShareGroup()) || !(local || isVisibleTo(group, peerSite))) {
+                if (request.getIncludeUndescribed()
+                        && (group.getPositionCount() > 0
+                                || !group.readLocalFacts().memberTopics.isEmpty())) {
+                    response.addGroupsBuilder().setSite(scope.site()).setGroup(group.getName());
+                }
                 continue;
             }
             try {

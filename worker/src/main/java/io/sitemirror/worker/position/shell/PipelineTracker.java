@@ -17,6 +17,7 @@ final class PipelineTracker {
 
     /** Records that {@code received} has changed {@code tracked}. It is known to be current after an {@code advance}. */
     static void recordArrival(TrackedPosition tracked, Checkpoint received, boolean advance) {
+        tracked.group.hasTransactions |= received.transactionTimeMs() != 0;
         if (received.transactionTimeMs() != 0 && (advance || received.equals(findCurrentTransaction(tracked)))) {
             PipelineHistory history = getHistory(tracked);
             history.addSample(received.progress(), tracked.group.owner.clock.getCurrentTimeMillis());

@@ -210,6 +210,8 @@ final class TableCodec {
             TrackedPosition tracked = table.track(group, group.findIndex(position.partition));
             tracked.pipelineHistory =
                     stored.getPipelineHistoryCount() == 0 ? null : new PipelineHistory(stored.getPipelineHistoryList());
+            group.hasTransactions |=
+                    position.checkpoints.stream().anyMatch(checkpoint -> checkpoint.transactionTimeMs() != 0);
             tracked.rewoundEndOffset = stored.getAmbiguousReplayEndOffset();
             group.assignBlock(tracked, blockIndex).metadataPartCount = metadataParts.size();
             if (!stored.hasState()) {

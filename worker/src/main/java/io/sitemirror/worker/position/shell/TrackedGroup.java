@@ -62,6 +62,9 @@ final class TrackedGroup extends Group {
     /** Whether {@code rehearse} has created the group, which is then not mirrored. */
     boolean rehearsal;
 
+    /** Whether any position has had a transactional checkpoint that was imported or loaded. It spares queries a scan. */
+    boolean hasTransactions;
+
     /** When a local checkpoint last changed, or the group was loaded. */
     long exportNanos;
 

@@ -69,11 +69,12 @@ class PagedQueryTest {
             PositionsResponse.Builder response = PositionsResponse.newBuilder()
                     .addAllSites(List.of("east", "north"))
                     .addCompleteSites("east");
-            response.addGroupsBuilder().setSite("east").setLookupPending(requests.size() == 3);
+            GROUPS.forEach(group ->
+                    response.addGroupsBuilder().setSite("east").setGroup(group).setLookupPending(requests.size() == 3));
             return (request.getPageCount() < 3 ? response.addRequiredPageCounts(3) : response).build();
         });
 
-        assertThat(requests).map(PositionsRequest::getPageIndex).containsExactly(0, 0, 1, 2, 1);
+        assertThat(requests).map(PositionsRequest::getPageIndex).containsExactly(0, 0, 1, 1, 2);
         assertThat(requests).map(PositionsRequest::getOmittedSitesCount).containsExactly(0, 0, 1, 1, 1);
         assertThat(new FailoverRun("east", MoveRequest.createPreview(".*")).needsSecondQuery(merged))
                 .isFalse();
@@ -81,6 +82,6 @@ class PagedQueryTest {
 
     private static PositionsResponse queryPages(PositionsRequest request, PagedQuery.Sender sender)
             throws IOException, InterruptedException {
-        return PagedQuery.queryPages(request, sender, PollingClock.SYSTEM);
+        return new PagedQuery(sender, PollingClock.SYSTEM, Runnable::run).queryAllPages(request);
     }
 }

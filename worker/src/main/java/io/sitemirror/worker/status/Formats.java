@@ -1,0 +1,59 @@
+package io.sitemirror.worker.status;
+
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** Formats the values of reports for people. A null value is unknown. */
+public final class Formats {
+    private static final int MAX_NAME_COUNT = 3;
+
+    private Formats() {}
+
+    public static String formatState(Enum<?> state) {
+        return state.name().toLowerCase(Locale.ROOT).replace('_', ' ');
+    }
+
+    public static String formatDuration(@Nullable Long milliseconds) {
+        if (milliseconds == null) {
+            return "unknown";
+        }
+        if (milliseconds < 1_000) {
+            return milliseconds + " ms";
+        }
+        return milliseconds < 120_000
+                ? String.format(Locale.ROOT, "%.1f s", milliseconds / 1e3)
+                : milliseconds / 60_000 + " min";
+    }
+
+    public static String formatCount(@Nullable Long count) {
+        return count == null ? "unknown" : formatCount(count.longValue());
+    }
+
+    public static String formatCount(long count) {
+        return String.format(Locale.ROOT, "%,d", count);
+    }
+
+    /** Formats a lag or a checkpoint age, which can be {@link SiteStatus.Flow#UNKNOWN_LAG_MS}. */
+    public static String formatAge(long ageMs) {
+        return formatDuration(ageMs == SiteStatus.Flow.UNKNOWN_LAG_MS ? null : ageMs);
+    }
+
+    /** Formats the time that lies {@code ageMs} back, which can be {@link SiteStatus.Flow#UNKNOWN_LAG_MS}. */
+    public static String formatTimeAgo(long ageMs) {
+        return ageMs == SiteStatus.Flow.UNKNOWN_LAG_MS
+                ? "unknown"
+                : Instant.now()
+                        .minusMillis(ageMs)
+                        .truncatedTo(ChronoUnit.SECONDS)
+                        .toString();
+    }
+
+    /** Joins the first three of {@code names}, and counts the rest. */
+    public static String formatNames(List<String> names) {
+        return String.join(", ", names.subList(0, Math.min(MAX_NAME_COUNT, names.size())))
+                + (names.size() > MAX_NAME_COUNT ? " and " + formatCount(names.size() - MAX_NAME_COUNT) + " more" : "");
+    }
+}
