@@ -82,7 +82,6 @@ more than a third of a core, so the next step is two or three pages in flight. T
 
 ## Open
 
-- The site-wide `/ready` does not know of stranded output; only the start gate does.
 - A source of 023d4171 sends no transaction times, so its jobs are not recognized.
 - An empty topic that brokers create as `north.scans` at North is still mirrored as `north.north.scans`. The verdict ignores it.
 - A trial could be made harmless by default if a run that began and ended within another site's run did not count as a move. That changes

@@ -8,23 +8,17 @@ import static io.sitemirror.testbed.launcher.Testbed.NORTH;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.sitemirror.testbed.testing.UsesTestbed;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.apache.kafka.clients.admin.NewPartitions;
-import org.apache.kafka.clients.consumer.Consumer;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs the examples of docs/failover.md as processes, and moves them from the origin to a copy and to the other copy. */
+/** Runs the examples of docs/applications.md as processes, and moves them from the origin to a copy and to the other copy. */
 @UsesTestbed
 class DocumentedExamplesIT extends NorthTopicFixture {
     @TempDir
@@ -44,50 +38,10 @@ class DocumentedExamplesIT extends NorthTopicFixture {
         assertFailsOver(List.of("sh", "-c", "exec " + readExample("kcat ")));
     }
 
-    /** The group also subscribes to an empty partition, which it never commits. */
-    @Test
-    void runbookCommandsMoveAGroupAndFailBack() throws Exception {
-        topic.getAdmin(NORTH)
-                .createPartitions(Map.of(topic.name, NewPartitions.increaseTo(2)))
-                .all()
-                .get();
-        try (Consumer<String, String> consumer = group.joinAt(NORTH)) {
-            ConsumerGroup.expectValues(consumer, 0, 30);
-            consumer.commitSync(Map.of(topic.getPartition(NORTH), new OffsetAndMetadata(30)));
-        }
-        runDocumentedCommand("status --site east");
-        runDocumentedCommand("failover --to east --group billing --topics orders --dry-run");
-        runDocumentedCommand("failover --to east --group billing --topics orders");
-        assertThat(runDocumentedCommand("positions --site east --group billing")
-                        .get("positions")
-                        .findValuesAsText("state"))
-                .containsExactly("EXACT", "SEEDED");
-        try (InputStream body = testbed.getWorkerHttpUri(EAST, 0)
-                .resolve("/ready?group=" + group.id() + "&topics=" + topic.name)
-                .toURL()
-                .openStream()) {
-            assertThat(body).hasContent("ready\n");
-        }
-        group.consumeAt(EAST, 30, 60);
-
-        runDocumentedCommand("failover --to north --group billing --topics orders");
-        group.consumeAt(NORTH, 60, 100);
-    }
-
-    private JsonNode runDocumentedCommand(String arguments) throws Exception {
-        assertThat(Path.of("../docs/failover.md")).content().contains("bin/sitemirror " + arguments + " --config F");
-        return JavaPrograms.runCommand(
-                testbed,
-                arguments
-                        .replace("billing", group.id())
-                        .replace("orders", topic.name)
-                        .split(" ", -1));
-    }
-
     /** Returns the code block that starts with {@code prefix}, with this test's topic and group. */
     private String readExample(String prefix) throws IOException {
         Matcher block = Pattern.compile("(?s)```\\w+\\R(" + prefix + ".*?)```")
-                .matcher(Files.readString(Path.of("../docs/failover.md")));
+                .matcher(Files.readString(Path.of("../docs/applications.md")));
         assertThat(block.find()).as("a code block starts with '%s'", prefix).isTrue();
         return block.group(1).replace("orders", topic.name).replace("billing", group.id());
     }

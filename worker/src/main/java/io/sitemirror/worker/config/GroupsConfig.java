@@ -42,7 +42,8 @@ public record GroupsConfig(
         List<ActivityTimeout> activityTimeout,
 
         @Setting(
-                description = "[What groups read](failover.md#declare-what-a-group-reads). The first match applies.",
+                description =
+                        "[What groups read](applications.md#declare-what-a-group-reads). The first match applies.",
                 defaultValue = "[]")
         List<GroupSubscription> subscriptions)
         implements NameFilter {

@@ -19,7 +19,7 @@ public record MirrorConfig(
 
         @Setting(
                 description =
-                        "Former sites that will [never return](peer-copies.md#replace-a-lost-site). The remaining and new sites copy their topics from each other.",
+                        "Former sites that will [never return](operations.md#replace-a-lost-site). The remaining and new sites copy their topics from each other.",
                 defaultValue = "[]")
         List<String> lostSites,
 
