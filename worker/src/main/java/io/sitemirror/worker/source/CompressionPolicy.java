@@ -9,14 +9,15 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 
 /**
  * Selects the compression of each payload of one connection; journal/frame-format.md and columns.md have the measurements.
  *
- * <p>A large payload is sent as columns if samples have shown them to be smaller. The link is the limit while the sender
- * waits for it longer than for records, and at least a fifth as long as it encodes. The samples then select the zstd
- * level too, and smaller gains count while the sender waits four times as long as it encodes. The topics of a payload that did not
- * shrink may send a multiple of its size uncompressed before they are compressed again.
+ * <p>On a link with a budget, a large payload is sent as columns if samples have shown them to be smaller. Any link is the
+ * limit while the sender waits for it longer than for records, and at least a fifth as long as it encodes. The samples
+ * then select the zstd level too, and smaller gains count while the sender waits four times as long as it encodes. The
+ * topics of a payload that did not shrink may send a multiple of its size uncompressed before they are compressed again.
  */
 final class CompressionPolicy {
     /** Higher levels start with this much spare time and end with none. */
@@ -115,13 +116,19 @@ final class CompressionPolicy {
         }
     }
 
-    private final Selector unlimitedLink = new Selector(Compression.FAST_COLUMNS, /* minGain= */ 0.15);
+    private final Selector budgetedLink = new Selector(Compression.FAST_COLUMNS, /* minGain= */ 0.04);
     private final Tier limitedLink =
             new Tier(/* blockedTimeWeight= */ 5, /* encodingTimeWeight= */ 1, /* minGain= */ 0.04);
     private final Tier idleEncoder =
             new Tier(/* blockedTimeWeight= */ 1, /* encodingTimeWeight= */ 4, /* minGain= */ 0.02);
     private final List<Tier> tiers = List.of(limitedLink, idleEncoder);
     private final Object2LongOpenHashMap<String> rawAllowancesByTopic = new Object2LongOpenHashMap<>();
+
+    private final BooleanSupplier hasBudget;
+
+    CompressionPolicy(BooleanSupplier hasBudget) {
+        this.hasBudget = hasBudget;
+    }
 
     /** Records that the sender had output that the link did not accept. */
     void addBlockedTime(long nanos) {
@@ -150,11 +157,13 @@ final class CompressionPolicy {
             sizesByTopic.forEach((topic, size) -> rawAllowancesByTopic.addTo(topic, -size));
             return new Plan(Compression.NONE, Set.of(), sizesByTopic);
         }
-        if (payloadSize < MIN_COLUMNS_SIZE || incompressibleSize > RAW_PAYLOAD_FRACTION * payloadSize) {
+        if (payloadSize < MIN_COLUMNS_SIZE
+                || !(limitedLink.active || hasBudget.getAsBoolean())
+                || incompressibleSize > RAW_PAYLOAD_FRACTION * payloadSize) {
             return new Plan(Compression.FAST, Set.of(), sizesByTopic);
         }
         Selector selector =
-                !limitedLink.active ? unlimitedLink : (idleEncoder.active ? idleEncoder : limitedLink).selector;
+                !limitedLink.active ? budgetedLink : (idleEncoder.active ? idleEncoder : limitedLink).selector;
         return selector.planPayload(payloadSize, sizesByTopic);
     }
 
@@ -175,7 +184,7 @@ final class CompressionPolicy {
 
     /** Records the size of one payload with several compressions. */
     void addSample(Map<Compression, Integer> sizes) {
-        unlimitedLink.addSample(sizes);
+        budgetedLink.addSample(sizes);
         tiers.forEach(tier -> tier.selector.addSample(sizes));
     }
 }

@@ -42,11 +42,11 @@ final class FrameSender {
     private final Connection connection;
     private final SenderActivity activity;
     private final Supplier<FeedEvent> heartbeatFactory;
-    private final CompressionPolicy compression = new CompressionPolicy();
+    private final CompressionPolicy compression;
     private final BacklogEstimator backlog = new BacklogEstimator();
     private @Nullable Cancellable sendTimer;
     private boolean heartbeatDue;
-    private CompressionPolicy.Plan payloadPlan = compression.planPayload(Object2LongMaps.emptyMap());
+    private CompressionPolicy.Plan payloadPlan;
     private long blockedNanos;
     private long nextLivePayloadNanos;
 
@@ -66,6 +66,9 @@ final class FrameSender {
     FrameSender(SourceContext context, Connection connection, Supplier<FeedEvent> heartbeatFactory) {
         scheduler = context.scheduler();
         pipeline = new EncodingPipeline(scheduler, context.compressionExecutor());
+        compression = new CompressionPolicy(() -> context.config().get().links().values().stream()
+                .anyMatch(link -> link.getRemoteSites(context.site()).contains(connection.getPeerSite())));
+        payloadPlan = compression.planPayload(Object2LongMaps.emptyMap());
         nextLivePayloadNanos = scheduler.getNanoTime();
         activity = new SenderActivity(connection.getPeerSite(), nextLivePayloadNanos);
         this.connection = connection;

@@ -15,7 +15,8 @@ class CompressionPolicyTest {
     private static final int SIZE = 200_000;
     private static final long ONE_SECOND_NANOS = 1_000_000_000;
 
-    private final CompressionPolicy policy = new CompressionPolicy();
+    private boolean hasBudget = true;
+    private final CompressionPolicy policy = new CompressionPolicy(() -> hasBudget);
 
     @Test
     void onlySamplesATopicThatDoesNotShrink() {
@@ -48,7 +49,8 @@ class CompressionPolicyTest {
 
     @Test
     void ignoresBurstsOnAMostlyIdleLink() {
-        addSample(95, 80, 70);
+        hasBudget = false;
+        addSample(75, 72, 97);
         for (int burstCount = 0; burstCount < 100; burstCount++) {
             policy.addIdleTime(ONE_SECOND_NANOS / 50);
             policy.addBlockedTime(ONE_SECOND_NANOS / 100);
@@ -90,10 +92,20 @@ class CompressionPolicyTest {
     }
 
     @Test
-    void usesColumnsOnAnUnlimitedLinkOnlyForALargeGainAndALargePayload() {
-        assertThat(selectAfterSamples(90, 50, 40)).isEqualTo(Compression.FAST);
+    void usesColumnsOnlyForAGainAndALargePayload() {
+        assertThat(selectAfterSamples(98, 50, 40)).isEqualTo(Compression.FAST);
         assertThat(selectAfterSamples(75, 50, 40)).isEqualTo(Compression.FAST_COLUMNS);
         assertThat(planPayload(Map.of("orders", 100_000L)).compression()).isEqualTo(Compression.FAST);
+    }
+
+    @Test
+    void usesColumnsWithoutABudgetOnlyWhileTheLinkIsTheLimit() {
+        hasBudget = false;
+        assertThat(selectAfterSamples(75, 75, 75)).isEqualTo(Compression.FAST);
+        assertThat(collectSamples()).isEmpty();
+
+        policy.addBlockedTime(ONE_SECOND_NANOS);
+        assertThat(selectAfterSamples(75, 75, 75)).isEqualTo(Compression.FAST_COLUMNS);
     }
 
     @Test

@@ -18,11 +18,17 @@ public final class ColumnEncoder {
     private static final int MIN_TOKENS_PER_RECORD = 4;
 
     private static final int MAX_TOKENS_PER_VALUE = 4 << 10;
-    private static final int MIN_BLOCK_SIZE = 256;
+
+    /** The Huffman table of a smaller stream would cost more than it saves. */
+    private static final int MIN_BLOCK_SIZE = 1024;
+
     private static final int MIN_FIXED_COUNT = 16;
-    private static final int DICTIONARY_SAMPLE_COUNT = 128;
-    private static final int SAMPLE_PERCENT = 90;
-    private static final int FINAL_PERCENT = 50;
+
+    // A column gets no dictionary if it has more distinct values, or more among its first values.
+    private static final int MAX_DISTINCT_PERCENT = 75;
+    private static final int MAX_SAMPLED_DISTINCT_PERCENT = 90;
+    private static final int MIN_SAMPLE_COUNT = 128;
+
     private static final int MAX_PROBE_COUNT = 4;
 
     /** {@code size} bytes, and the ascending indexes at which a compressor should end a block. Valid until the next payload. */
@@ -75,6 +81,7 @@ public final class ColumnEncoder {
     /** Returns the size of the rows without their value sizes. */
     private static int addRecords(ColumnGraph graph, int size, RecordIndex records) {
         JsonTokenizer json = new JsonTokenizer(graph);
+        ProtobufTokenizer protobuf = new ProtobufTokenizer(graph);
         int[] fields = records.fields;
         int decodedSize = size;
         int end = 0;
@@ -99,7 +106,7 @@ public final class ColumnEncoder {
             } else if (JsonTokenizer.isJson(graph.bytes, start, end)) {
                 json.addValue(key, start, end, maxTokenCount);
             } else {
-                graph.addRemainder(graph.keys, key, start, end);
+                protobuf.addValue(key, start, end, maxTokenCount);
             }
         }
         graph.reserveTokens(1);
@@ -157,7 +164,8 @@ public final class ColumnEncoder {
      * #codes}. Returns their number, or {@code count} if too few values repeat.
      */
     private int buildDictionary(byte[] rows, int first, int count) {
-        int maxDistinctCount = Math.min(ColumnFormat.MAX_DICTIONARY_SIZE, (int) ((long) count * FINAL_PERCENT / 100));
+        int maxDistinctCount =
+                Math.min(ColumnFormat.MAX_DICTIONARY_SIZE, (int) ((long) count * MAX_DISTINCT_PERCENT / 100));
         int slotBits = Integer.SIZE - Integer.numberOfLeadingZeros(4 * maxDistinctCount + 16);
         dictionarySlots = IntArrays.grow(dictionarySlots, (1 << slotBits) + MAX_PROBE_COUNT, 0);
         Arrays.fill(dictionarySlots, 0, (1 << slotBits) + MAX_PROBE_COUNT, 0);
@@ -169,7 +177,8 @@ public final class ColumnEncoder {
             if (code == 0) {
                 tokens[distinctCount++] = token;
                 if (distinctCount > maxDistinctCount
-                        || (distinctCount >= DICTIONARY_SAMPLE_COUNT && 100 * distinctCount > SAMPLE_PERCENT * index)) {
+                        || (distinctCount >= MIN_SAMPLE_COUNT
+                                && 100 * distinctCount > MAX_SAMPLED_DISTINCT_PERCENT * index)) {
                     return count;
                 }
             }

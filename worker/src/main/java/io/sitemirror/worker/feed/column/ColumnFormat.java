@@ -44,10 +44,5 @@ final class ColumnFormat {
     static final int LAYOUT_TERMINATED = 1;
     static final int LAYOUT_FIXED = 2;
 
-    // The classes of the character positions of LAYOUT_FIXED.
-    static final int POSITION_CONSTANT = 0;
-    static final int POSITION_DIGIT = 1;
-    static final int POSITION_BYTE = 2;
-
     private ColumnFormat() {}
 }

@@ -26,7 +26,8 @@ final class ColumnGraph {
     enum Kind {
         OPAQUE(0),
         STRING(1),
-        NUMBER(2);
+        NUMBER(2),
+        FIELD(3);
 
         /** Unlike {@code hashCode()}, it is the same in every run. */
         private final int hash;
@@ -39,7 +40,11 @@ final class ColumnGraph {
     /** The keys or field numbers that lead to a column, as a hash. */
     record Path(@Nullable Path parent, long hash) {
         Path getChild(long name) {
-            return new Path(this, Words.mixHash(hash + 1, name));
+            return new Path(this, hashChild(name));
+        }
+
+        long hashChild(long name) {
+            return Words.mixHash(hash + 1, name);
         }
 
         Path getParent() {
@@ -53,6 +58,9 @@ final class ColumnGraph {
         final Kind kind;
         final Path path;
         int valueCount;
+
+        /** Whether all values so far were nested Protobuf messages, of which the column has only the sizes. */
+        boolean hasOnlyMessages = true;
 
         /** The edge that followed the previous value, which the next value probably takes too. */
         @Nullable
@@ -162,12 +170,13 @@ final class ColumnGraph {
                 Words.hashBytes(bytes, start, size), ((long) source.index << Integer.SIZE) + targetKind.hash);
     }
 
-    /** Returns the edge of {@code source} with this hash, unless its literal is another. */
+    /** Returns the edge of {@code source} with this hash, unless the hashes collide. */
     @Nullable
-    Edge findEdge(Column source, long hash, int start, int size) {
+    Edge findEdge(Column source, long hash, int start, int size, Kind targetKind) {
         Edge edge = edgesByHash.get(hash);
         return edge != null
                         && edge.label >> ColumnFormat.CODE_BITS == source.index
+                        && edge.target.kind == targetKind
                         && edge.size == size
                         && edge.matchesAt(bytes, start)
                 ? edge

@@ -1,120 +1,123 @@
 package io.sitemirror.worker.feed.column;
 
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.net.ProtocolException;
-import java.util.Arrays;
 
 /**
- * The layout of values of one width, such as UUIDs and timestamps. Constant characters are omitted, and two hexadecimal
- * digits share a byte. Each value starts at a byte boundary, so that zstd still finds a repeated one.
+ * The layout of values of one width, such as UUIDs and timestamps. Each character position has a class. Constant
+ * characters are stored once, and each other class has a stream with its characters of all values.
+ *
+ * <p>In a stream of hexadecimal digits, two share a byte. If a value has at least {@value #MIN_ALIGNED_DIGIT_COUNT} of
+ * them, it starts at a byte boundary, so that zstd still finds a repeated one. A slow position mostly has the character
+ * of the previous value, so its stream has long matches that the other positions would interrupt.
  */
 final class FixedLayout {
+    // A class other than CONSTANT is VARIABLE plus any of the flags.
+    private static final int CONSTANT = 0;
+    private static final int VARIABLE = 1;
+    private static final int DIGIT_FLAG = 1;
+    private static final int SLOW_FLAG = 2;
+    private static final int LAST_CLASS = VARIABLE + DIGIT_FLAG + SLOW_FLAG;
+
+    private static final int MIN_ALIGNED_DIGIT_COUNT = 15;
+
+    /** The changes of a position are counted in seven bits. */
+    private static final int MAX_SAMPLE_COUNT = 120;
+
+    private static final int MAX_SLOW_CHANGE_PERCENT = 25;
+
     private final byte[] classes = new byte[ColumnFormat.MAX_FIXED_WIDTH + Long.BYTES];
 
-    /** Per run of up to eight positions of one class: its first position, its size, and its size when packed. */
+    // The runs of up to eight consecutive positions of one class.
     private final int[] runStarts = new int[ColumnFormat.MAX_FIXED_WIDTH];
-
-    private final int[] packedRunSizes = new int[ColumnFormat.MAX_FIXED_WIDTH];
-    private final long[] runMasks = new long[ColumnFormat.MAX_FIXED_WIDTH];
+    private final int[] runSizes = new int[ColumnFormat.MAX_FIXED_WIDTH];
     private int runCount;
+
+    private byte[] digits = ByteArrays.EMPTY_ARRAY;
 
     /** Writes the {@code count} values of {@code width} bytes from {@code tokens[first]} on. */
     void writeValues(byte[] bytes, long[] tokens, int first, int count, int width, Section header, Section output) {
-        classifyPositions(bytes, tokens, first, count, width);
+        for (int position = 0; position < width; position += Long.BYTES) {
+            Words.setWord(classes, position, classifyPositions(bytes, tokens, first, count, position));
+        }
         header.writeVarint(width);
-        int templateStart = Tokens.getStart(tokens[first]);
         for (int position = 0; position < width; position++) {
             header.writeVarint(classes[position]);
-            if (classes[position] == ColumnFormat.POSITION_CONSTANT) {
-                header.writeBytes(bytes, templateStart + position, 1);
+            if (classes[position] == CONSTANT) {
+                header.writeBytes(bytes, Tokens.getStart(tokens[first]) + position, 1);
             }
         }
-        for (int positionClass = ColumnFormat.POSITION_DIGIT;
-                positionClass <= ColumnFormat.POSITION_BYTE;
-                positionClass++) {
-            int packedSize = findRuns(positionClass, width);
-            if (packedSize > 0) {
-                byte[] packed = output.reserveBytes(count * packedSize);
-                packRuns(
-                        bytes, tokens, first, count, positionClass == ColumnFormat.POSITION_DIGIT, packed, output.size);
-                output.endStream(output.size + count * packedSize);
+        for (int positionClass = VARIABLE; positionClass <= LAST_CLASS; positionClass++) {
+            int stride = findRuns(positionClass, width);
+            int size = count * stride;
+            if (size == 0) {
+                continue;
             }
+            byte[] stream = output.reserveBytes(size);
+            gatherRuns(bytes, tokens, first, count, stride, stream, output.size);
+            if (hasDigits(positionClass)) {
+                packDigits(stream, output.size, size);
+                size = (size + 1) / 2;
+            }
+            output.endStream(output.size + size);
         }
     }
 
-    /** Restores {@code count} values of {@code width} bytes at {@code bytes[start]}, followed by padding. */
+    /** Restores {@code count} values of {@code width} bytes at {@code bytes[start]}, which padding follows. */
     void readValues(byte[] bytes, int start, int count, int width, SectionReader header, SectionReader input)
             throws ProtocolException {
         for (int position = 0; position < width; position++) {
-            classes[position] = (byte) header.readVarint("position class", ColumnFormat.POSITION_BYTE);
-            bytes[start + position] =
-                    classes[position] == ColumnFormat.POSITION_CONSTANT ? bytes[header.takeBytes(1)] : 0;
+            classes[position] = (byte) header.readVarint("position class", LAST_CLASS);
+            bytes[start + position] = classes[position] == CONSTANT ? bytes[header.takeBytes(1)] : 0;
         }
         for (int size = width; size < count * width; size *= 2) {
             System.arraycopy(bytes, start, bytes, start + size, Math.min(size, count * width - size));
         }
-        for (int positionClass = ColumnFormat.POSITION_DIGIT;
-                positionClass <= ColumnFormat.POSITION_BYTE;
-                positionClass++) {
-            int packedSize = findRuns(positionClass, width);
-            int packedStart = input.takeBytes((long) count * packedSize);
-            for (int run = 0; run < runCount; run++) {
-                unpackRun(
-                        bytes,
-                        packedStart,
-                        packedSize,
-                        start + runStarts[run],
-                        width,
-                        count,
-                        runMasks[run],
-                        positionClass == ColumnFormat.POSITION_DIGIT);
-                packedStart += packedRunSizes[run];
+        for (int positionClass = VARIABLE; positionClass <= LAST_CLASS; positionClass++) {
+            int stride = findRuns(positionClass, width);
+            int size = count * stride;
+            if (hasDigits(positionClass)) {
+                unpackDigits(bytes, input.takeBytes((size + 1) / 2), size);
+                scatterRuns(digits, 0, stride, bytes, start, width, count);
+            } else {
+                scatterRuns(bytes, input.takeBytes(size), stride, bytes, start, width, count);
             }
         }
     }
 
-    private static void unpackRun(
-            byte[] bytes, int packedStart, int packedSize, int start, int width, int count, long mask, boolean digits) {
-        int packedIndex = packedStart;
-        for (int index = start; index < start + count * width; index += width) {
-            long word = Words.getWord(bytes, packedIndex);
-            Words.setWord(
-                    bytes, index, Words.getWord(bytes, index) | ((digits ? Words.unpackDigits(word) : word) & mask));
-            packedIndex += packedSize;
-        }
+    private static boolean hasDigits(int positionClass) {
+        return ((positionClass - VARIABLE) & DIGIT_FLAG) != 0;
     }
 
-    private void packRuns(
-            byte[] bytes, long[] tokens, int first, int count, boolean digits, byte[] packed, int packedStart) {
-        int packedIndex = packedStart;
+    /** Returns the classes of eight positions. */
+    private static long classifyPositions(byte[] bytes, long[] tokens, int first, int count, int position) {
+        long firstWord = Words.getWord(bytes, Tokens.getStart(tokens[first]) + position);
+        long differences = 0;
+        long digitFlags = Words.FLAGS;
         for (int index = first; index < first + count; index++) {
-            int start = Tokens.getStart(tokens[index]);
-            for (int run = 0; run < runCount; run++) {
-                long word = Words.getWord(bytes, start + runStarts[run]) & runMasks[run];
-                Words.setWord(packed, packedIndex, digits ? Words.packDigits(word) : word);
-                packedIndex += packedRunSizes[run];
-            }
+            long word = Words.getWord(bytes, Tokens.getStart(tokens[index]) + position);
+            differences |= word ^ firstWord;
+            digitFlags &= Words.flagDigits(word);
         }
+        int sampleCount = Math.min(count, MAX_SAMPLE_COUNT);
+        long changeCounts = 0;
+        long previousWord = firstWord;
+        for (int index = first; index < first + sampleCount; index++) {
+            long word = Words.getWord(bytes, Tokens.getStart(tokens[index]) + position);
+            changeCounts += Words.flagNonZeroBytes(word ^ previousWord) >>> 7;
+            previousWord = word;
+        }
+        long slowFlags = Words.flagRange(changeCounts, 0, sampleCount * MAX_SLOW_CHANGE_PERCENT / 100);
+        long variableFlags = Words.flagNonZeroBytes(differences);
+        return VARIABLE * (variableFlags >>> 7)
+                + DIGIT_FLAG * ((variableFlags & digitFlags) >>> 7)
+                + SLOW_FLAG * ((variableFlags & slowFlags) >>> 7);
     }
 
-    private void classifyPositions(byte[] bytes, long[] tokens, int first, int count, int width) {
-        for (int position = 0; position < width; position += Long.BYTES) {
-            long firstWord = Words.getWord(bytes, Tokens.getStart(tokens[first]) + position);
-            long differences = 0;
-            long digitFlags = Words.FLAGS;
-            for (int index = first; index < first + count; index++) {
-                long word = Words.getWord(bytes, Tokens.getStart(tokens[index]) + position);
-                differences |= word ^ firstWord;
-                digitFlags &= Words.flagRange(word, '0', '9') | Words.flagRange(word, 'a', 'f');
-            }
-            long variableFlags = Words.flagNonZeroBytes(differences);
-            // The sum is 0 for POSITION_CONSTANT, 1 for POSITION_DIGIT and 2 for POSITION_BYTE.
-            Words.setWord(classes, position, (variableFlags >>> 7) + ((variableFlags & ~digitFlags) >>> 7));
-        }
-    }
-
-    /** Finds the runs of {@code positionClass}, and returns their packed size. */
+    /** Finds the runs of {@code positionClass}, and returns the characters per value in its stream. */
     private int findRuns(int positionClass, int width) {
         runCount = 0;
+        int stride = 0;
         int position = 0;
         while (position < width) {
             int size = 0;
@@ -123,11 +126,60 @@ final class FixedLayout {
             }
             if (size > 0) {
                 runStarts[runCount] = position;
-                runMasks[runCount] = Words.getMask(size);
-                packedRunSizes[runCount++] = positionClass == ColumnFormat.POSITION_DIGIT ? (size + 1) / 2 : size;
+                runSizes[runCount++] = size;
             }
+            stride += size;
             position += Math.max(size, 1);
         }
-        return Arrays.stream(packedRunSizes, 0, runCount).sum();
+        return hasDigits(positionClass) && stride >= MIN_ALIGNED_DIGIT_COUNT ? stride + stride % 2 : stride;
+    }
+
+    /** Each word overwrites the surplus of the previous one. A zero follows each value, for the alignment. */
+    private void gatherRuns(
+            byte[] bytes, long[] tokens, int first, int count, int stride, byte[] stream, int streamStart) {
+        for (int index = 0; index < count; index++) {
+            int start = Tokens.getStart(tokens[first + index]);
+            int end = streamStart + index * stride;
+            for (int run = 0; run < runCount; run++) {
+                Words.setWord(stream, end, Words.getWord(bytes, start + runStarts[run]));
+                end += runSizes[run];
+            }
+            stream[end] = 0;
+        }
+    }
+
+    private void scatterRuns(
+            byte[] stream, int streamStart, int stride, byte[] bytes, int start, int width, int count) {
+        int runOffset = 0;
+        for (int run = 0; run < runCount; run++) {
+            long mask = Words.getMask(runSizes[run]);
+            int sourceIndex = streamStart + runOffset;
+            int targetIndex = start + runStarts[run];
+            for (int index = 0; index < count; index++) {
+                long word = Words.getWord(stream, sourceIndex) & mask;
+                Words.setWord(bytes, targetIndex, Words.getWord(bytes, targetIndex) | word);
+                sourceIndex += stride;
+                targetIndex += width;
+            }
+            runOffset += runSizes[run];
+        }
+    }
+
+    /** Replaces {@code count} digits by half as many bytes. */
+    private static void packDigits(byte[] stream, int start, int count) {
+        for (int offset = 0; 2 * offset < count; offset += Long.BYTES) {
+            long low = Words.packDigits(Words.getWord(stream, start + 2 * offset));
+            long high = Words.packDigits(Words.getWord(stream, start + 2 * offset + Long.BYTES));
+            Words.setWord(stream, start + offset, low | (high << Integer.SIZE));
+        }
+    }
+
+    private void unpackDigits(byte[] stream, int start, int count) {
+        digits = ByteArrays.grow(digits, count + Words.PADDING, 0);
+        for (int offset = 0; 2 * offset < count; offset += Long.BYTES) {
+            long word = Words.getWord(stream, start + offset);
+            Words.setWord(digits, 2 * offset, Words.unpackDigits(word));
+            Words.setWord(digits, 2 * offset + Long.BYTES, Words.unpackDigits(word >>> Integer.SIZE));
+        }
     }
 }

@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Divides JSON into its strings and numbers, with a column per key path. Everything else is a literal. */
 final class JsonTokenizer {
+    /** Confluent's serializer writes a zero byte and a schema ID of four bytes. */
+    private static final int REGISTRY_PREFIX_SIZE = 5;
+
     private final ColumnGraph graph;
     private final byte[] bytes;
 
@@ -17,7 +20,8 @@ final class JsonTokenizer {
     }
 
     static boolean isJson(byte[] bytes, int start, int end) {
-        return end - start >= 2 && (bytes[start] == '{' || bytes[start] == '[') && bytes[start + 1] >= '\t';
+        int index = bytes[start] == 0 ? start + REGISTRY_PREFIX_SIZE : start;
+        return index < end && (bytes[index] == '{' || bytes[index] == '[') && bytes[index + 1] >= '\t';
     }
 
     /** Adds the key, and at most {@code maxTokenCount} tokens for the value from {@code start} to {@code end}. */
@@ -49,7 +53,7 @@ final class JsonTokenizer {
     private boolean matchesEdge(Edge edge, int index, int end) {
         int valueStart = index + edge.size;
         Kind kind = edge.target.kind;
-        return (kind == Kind.OPAQUE ? valueStart == end : valueStart < end)
+        return (kind == Kind.OPAQUE ? valueStart == end : valueStart < end && kind != Kind.FIELD)
                 && edge.matchesAt(bytes, index)
                 && (kind != Kind.NUMBER || isNumberCharacter(bytes[valueStart]));
     }
@@ -64,13 +68,13 @@ final class JsonTokenizer {
                 }
             }
         }
-        int literalEnd = findLiteralEnd(skipClosingQuote(column, start, end), end);
+        int literalEnd = findLiteralEnd(skipDelimiter(column, start, end), end);
         int size = literalEnd - start;
         Kind kind =
                 literalEnd == end ? Kind.OPAQUE : size > 0 && bytes[literalEnd - 1] == '"' ? Kind.STRING : Kind.NUMBER;
         long hash = graph.hashEdge(column, start, size, kind);
-        Edge edge = graph.findEdge(column, hash, start, size);
-        if (edge != null && edge.target.kind == kind) {
+        Edge edge = graph.findEdge(column, hash, start, size, kind);
+        if (edge != null) {
             return edge;
         }
         if (!graph.canAddEdge(column, size)) {
@@ -78,11 +82,15 @@ final class JsonTokenizer {
         }
         Column target = kind == Kind.OPAQUE
                 ? graph.endOfValue
-                : graph.getColumn(kind, followPath(column.path, skipClosingQuote(column, start, end), literalEnd));
+                : graph.getColumn(kind, followPath(column.path, skipDelimiter(column, start, end), literalEnd));
         return graph.addEdge(column, hash, target, start, size);
     }
 
-    private static int skipClosingQuote(Column column, int index, int end) {
+    /** Skips the schema ID at the start of a record, or the closing quote of a string. */
+    private int skipDelimiter(Column column, int index, int end) {
+        if (column.kind == Kind.OPAQUE) {
+            return bytes[index] == 0 ? index + REGISTRY_PREFIX_SIZE : index;
+        }
         return column.kind == Kind.STRING ? Math.min(index + 1, end) : index;
     }
 

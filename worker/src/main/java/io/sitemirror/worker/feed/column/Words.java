@@ -31,9 +31,14 @@ public final class Words {
     }
 
     /** Flags the bytes from {@code first} to {@code last}, which are ASCII characters. */
-    public static long flagRange(long word, char first, char last) {
+    public static long flagRange(long word, int first, int last) {
         long lowBits = word & ~FLAGS;
         return (lowBits + (0x80 - first) * ONES) & ~((lowBits + (0x7F - last) * ONES) | word) & FLAGS;
+    }
+
+    /** Flags the lower-case hexadecimal digits. */
+    static long flagDigits(long word) {
+        return flagRange(word, '0', '9') | flagRange(word, 'a', 'f');
     }
 
     /** Returns the index of the first byte that is not zero, or 8. */

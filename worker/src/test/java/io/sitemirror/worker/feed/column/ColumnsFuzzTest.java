@@ -16,6 +16,7 @@ import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -75,6 +76,10 @@ public class ColumnsFuzzTest {
                 .limit(2000)
                 .toList());
         assertRoundTrip(List.of("[".repeat(100_000) + "1", "{\"" + "\\".repeat(100_001) + "\""));
+        assertRoundTrip(IntStream.range(1, 2000)
+                .mapToObj(index -> encodeVarint(8L * index) + "\1")
+                .toList());
+        assertRoundTrip(Collections.nCopies(100, "\n\2\10\1".repeat(5000)));
         // Values of one record, values of all records, and a dictionary.
         assertRoundTrip(Collections.nCopies(100, "[" + "1,".repeat(10_000)));
         assertRoundTrip(Collections.nCopies(ColumnEncoder.MAX_RECORD_COUNT, "[" + "1,".repeat(20)));
@@ -83,6 +88,19 @@ public class ColumnsFuzzTest {
                         .mapToObj(index -> Integer.toString((1000 * record + index) / 4))
                         .collect(Collectors.joining(",", "[", "]")))
                 .toList());
+    }
+
+    @Example
+    void dividesMessagesAfterASchemaId() {
+        // The width varies, so that an undivided value has no fixed layout.
+        List<IntFunction<String>> formats = List.of(
+                index -> "\0\0\0\0\7{\"" + "k".repeat(100) + "\":" + index + "}",
+                index -> "\0\0\0\0\7\0\n" + (char) 100 + "k".repeat(100) + "\20" + encodeVarint(index));
+        for (IntFunction<String> format : formats) {
+            List<String> values = IntStream.range(0, 1000).mapToObj(format).toList();
+
+            assertThat(encodeValues(values, new ByteArrayOutputStream()).size()).isLessThan(15_000);
+        }
     }
 
     @Example
@@ -158,11 +176,15 @@ public class ColumnsFuzzTest {
 
     /** Returns records of a random schema, of which some are null or damaged. A character stands for a byte. */
     private static List<String> createValues(Random random, int maxCountLog) {
-        Supplier<String> schema = createJsonSchema(random, 0);
+        boolean json = random.nextBoolean();
+        Supplier<String> schema = json ? createJsonSchema(random, 0) : createProtobufSchema(random, 0);
+        Supplier<String> rareSchema = json ? createProtobufSchema(random, 0) : createJsonSchema(random, 0);
+        String schemaId = random.nextInt(4) > 0 ? "" : json ? "\0\0\0\0\"" : "\0\0\0\0001\0";
         int damagePeriod = 1 << random.nextInt(12);
         List<String> values = new ArrayList<>();
         for (int count = random.nextInt(2 << random.nextInt(maxCountLog)); count > 0; count--) {
-            StringBuilder value = new StringBuilder(schema.get());
+            StringBuilder value =
+                    new StringBuilder(schemaId + (random.nextInt(damagePeriod) == 0 ? rareSchema : schema).get());
             if (random.nextInt(damagePeriod) == 0 && !value.isEmpty()) {
                 value.setCharAt(random.nextInt(value.length()), "\"\\{}:1 \0\u00ff".charAt(random.nextInt(9)));
                 value.setLength(random.nextBoolean() ? value.length() : random.nextInt(value.length()));
@@ -170,6 +192,38 @@ public class ColumnsFuzzTest {
             values.add(random.nextInt(4 * damagePeriod) == 0 ? null : value.toString());
         }
         return values;
+    }
+
+    private static Supplier<String> createProtobufSchema(Random random, int depth) {
+        List<Supplier<String>> fields = new ArrayList<>();
+        for (int count = 1 + random.nextInt(depth == 0 ? 8 : 2); count > 0; count--) {
+            int tag = 8 * (1 + random.nextInt(1 << random.nextInt(12)));
+            int bitCount = random.nextInt(Long.SIZE);
+            Supplier<String> content = depth < 8 && random.nextBoolean()
+                    ? createProtobufSchema(random, depth + 1)
+                    : createJsonSchema(random, 2);
+            fields.add(
+                    switch (random.nextInt(5)) {
+                        case 0 -> () -> encodeVarint(tag) + encodeVarint(random.nextLong() >>> bitCount);
+                        case 1 -> () -> encodeVarint(tag + 1) + "\0\1\2\3\4\5\6" + (char) random.nextInt(256);
+                        case 2 -> () -> encodeVarint(tag + 5) + "\0\1\2" + (char) random.nextInt(256);
+                        default ->
+                            () -> {
+                                String bytes = content.get();
+                                return encodeVarint(tag + 2) + encodeVarint(bytes.length()) + bytes;
+                            };
+                    });
+        }
+        return () -> fields.stream()
+                .filter(field -> random.nextInt(8) > 0)
+                .map(Supplier::get)
+                .collect(Collectors.joining());
+    }
+
+    private static String encodeVarint(long value) {
+        return value >>> 7 == 0
+                ? String.valueOf((char) value)
+                : (char) ((value & 0x7F) | 0x80) + encodeVarint(value >>> 7);
     }
 
     private static Supplier<String> createJsonSchema(Random random, int depth) {
