@@ -59,6 +59,7 @@ final class PositionMirror {
         final DelayLogger delayLogger = new DelayLogger();
         long translatedCount;
         long translatedNanos;
+        long silenceMs;
         boolean initialImportComplete;
 
         /** When all shards had first evaluated the full state. Positions that wait from later on do not delay readiness. */
@@ -239,6 +240,7 @@ final class PositionMirror {
         List<PositionShard> shards = getRunningShards();
         List<PositionShard> assignedShards = supervisor.getShards();
         sources.forEach((name, source) -> source.importer.setEndpoints(getOwners(name), assignedShards));
+        updateRelayRequests();
         for (PositionShard shard : shards) {
             Map<String, Long> receivedNanos = new HashMap<>();
             sources.forEach((name, source) ->
@@ -275,6 +277,17 @@ final class PositionMirror {
         sources.forEach((name, source) ->
                 source.delayLogger.checkImport(name, assignedShards, source.importer.getContactNanos(), statusNanos));
         exportDelayLogger.checkExport(getRunningShards(), statusNanos);
+    }
+
+    private void updateRelayRequests() {
+        sources.values().forEach(source -> source.silenceMs = source.importer.getSilenceMs());
+        for (Source relay : sources.values()) {
+            relay.importer.setRelaySilenceMs(sources.values().stream()
+                    .filter(source -> !source.equals(relay))
+                    .mapToLong(source -> source.silenceMs)
+                    .max()
+                    .orElse(0));
+        }
     }
 
     private void fetchEndedEpochs() {

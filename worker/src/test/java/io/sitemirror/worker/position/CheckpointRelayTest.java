@@ -3,10 +3,12 @@ package io.sitemirror.worker.position;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.worker.position.session.ShardId;
+import io.sitemirror.worker.testing.SimulatedLog;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -167,6 +169,24 @@ class CheckpointRelayTest extends PositionScenario {
         mesh.advanceSeconds(12);
 
         assertPositions(200, 200, 200);
+    }
+
+    /** A relay would add the whole state to the work of sites that are behind already. */
+    @Test
+    void siteThatIsLateButConnectedIsNotRelayed() {
+        IntStream.range(0, 1_000).forEach(index -> north.commitPosition("group-" + index, ORIGIN, index * 7 % 1_000));
+        mesh.advanceSeconds(10);
+        long startBytes = mesh.network.getSentBytes("east", "harbor");
+        mesh.advanceSeconds(10);
+        long idleBytes = mesh.network.getSentBytes("east", "harbor") - startBytes;
+
+        north.coordinator.getLog(ShardId.STATE_TOPIC, GROUP).setHealth(SimulatedLog.Health.BELOW_MIN_ISR);
+        north.commitPosition(GROUP, ORIGIN, 20);
+        mesh.advanceSeconds(10);
+
+        assertThat(harbor.getStatus("north")).anyMatch(status -> status.ageMs() > 9_000);
+        assertThat(mesh.network.getSentBytes("east", "harbor") - startBytes - idleBytes)
+                .isLessThan(idleBytes + 1_000);
     }
 
     private void rebuildNorth() {

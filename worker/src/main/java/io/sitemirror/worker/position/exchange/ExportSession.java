@@ -32,7 +32,7 @@ public final class ExportSession implements ConnectionHandler, ExportTarget {
     /** A shard that has not read to the end of its log for this long may have been fenced, and exports nothing. */
     private static final long MAX_TAIL_LAG_NANOS = Duration.ofSeconds(3).toNanos();
 
-    /** A target whose oldest import is younger has checkpoints within P5. */
+    /** A target that every site has served since has checkpoints within P5, or gains nothing from a relay. */
     private static final long RELAY_DELAY_NANOS = Duration.ofSeconds(3).toNanos();
 
     private static final int MIN_TABLE_SIZE_FOR_RESET = 100_000;
@@ -79,7 +79,8 @@ public final class ExportSession implements ConnectionHandler, ExportTarget {
             targetSilenceMs = request.getMaxSilenceMs();
             long nowNanos = clock.getNanoTime();
             resumeNanos = nowNanos - pollNanos > RELAY_DELAY_NANOS ? nowNanos : resumeNanos;
-            relayDue = TimeUnit.MILLISECONDS.toNanos(targetSilenceMs) > RELAY_DELAY_NANOS
+            long relaySilenceMs = request.hasRelaySilenceMs() ? request.getRelaySilenceMs() : targetSilenceMs;
+            relayDue = TimeUnit.MILLISECONDS.toNanos(relaySilenceMs) > RELAY_DELAY_NANOS
                     && (relayDue || nowNanos - resumeNanos > RELAY_DELAY_NANOS);
             pollNanos = nowNanos;
         }
@@ -166,8 +167,9 @@ public final class ExportSession implements ConnectionHandler, ExportTarget {
             }
         }
         pollPending = false;
-        updateNanos = encoder.isFull() ? updateNanos : nowNanos;
-        CheckpointUpdate.Builder update = encoder.finishUpdate();
+        boolean truncated = encoder.isFull();
+        updateNanos = truncated ? updateNanos : nowNanos;
+        CheckpointUpdate.Builder update = encoder.finishUpdate().setTruncated(truncated);
         if (openCommitNanos != Long.MAX_VALUE) {
             update.setOpenCommitAfterMs(Math.floorDiv(openCommitNanos - pollNanos, 1_000_000L));
         }

@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -39,8 +40,8 @@ public final class SiteImporter {
     /** Keeps an invalid value from overflowing. */
     private static final long MAX_OPEN_COMMIT_AGE_MS = TimeUnit.DAYS.toMillis(365);
 
-    /** All commits before {@code completeNanos} have arrived for the local shards in {@code targets}. */
-    private record Coverage(Map<Integer, ExchangeShard> targets, long completeNanos) {}
+    /** All commits before {@code completeNanos} have arrived for the local shards in {@code targets}, at {@code arrivalNanos}. */
+    private record Coverage(Map<Integer, ExchangeShard> targets, long completeNanos, long arrivalNanos) {}
 
     private final Map<WorkerInfo, Session> sessions = new LinkedHashMap<>();
     private final Map<Integer, Coverage> coverageBySourceShard = new HashMap<>();
@@ -55,6 +56,7 @@ public final class SiteImporter {
     private Map<Integer, ExchangeShard> targets = Map.of();
     private int targetShardCount = 1;
     private long contactNanos = Long.MIN_VALUE;
+    private long relaySilenceMs;
 
     public SiteImporter(
             Transport transport,
@@ -107,14 +109,38 @@ public final class SiteImporter {
     public Long getReceivedNanos(ExchangeShard shard) {
         long receivedNanos = Long.MAX_VALUE;
         for (int index : getSourceShards(shard).toArray()) {
-            Coverage coverage = coverageBySourceShard.get(index);
-            if (coverage == null
-                    || !shard.equals(coverage.targets().get(shard.getId().index()))) {
+            Coverage coverage = findCoverage(index, shard);
+            if (coverage == null) {
                 return null;
             }
             receivedNanos = Math.min(receivedNanos, coverage.completeNanos());
         }
         return owners.isEmpty() ? null : receivedNanos;
+    }
+
+    /**
+     * Returns for how long the source has not served some running shard, or the maximum if it never has. It serves a shard
+     * by sending all checkpoints that it has, however old, or by continuing a state that exceeds one update.
+     */
+    public long getSilenceMs() {
+        long servedNanos = owners.isEmpty() ? Long.MIN_VALUE : scheduler.getNanoTime();
+        for (ExchangeShard shard : targets.values()) {
+            for (int index : getSourceShards(shard).toArray()) {
+                Coverage coverage = findCoverage(index, shard);
+                long truncationNanos = Objects.requireNonNull(sessions.get(owners.get(index))).truncationNanos;
+                servedNanos = Math.min(
+                        servedNanos,
+                        coverage == null ? truncationNanos : Math.max(truncationNanos, coverage.arrivalNanos()));
+            }
+        }
+        return servedNanos == Long.MIN_VALUE
+                ? Long.MAX_VALUE
+                : TimeUnit.NANOSECONDS.toMillis(scheduler.getNanoTime() - servedNanos);
+    }
+
+    /** Sets the highest {@link #getSilenceMs} of the other sources, whose checkpoints this one then relays. */
+    public void setRelaySilenceMs(long silenceMs) {
+        relaySilenceMs = silenceMs;
     }
 
     /** See {@link OpenCommitAge#findOldestNanos}. */
@@ -129,6 +155,14 @@ public final class SiteImporter {
 
     public void close() {
         setEndpoints(List.of(), List.of());
+    }
+
+    private @Nullable Coverage findCoverage(int sourceIndex, ExchangeShard target) {
+        Coverage coverage = coverageBySourceShard.get(sourceIndex);
+        return coverage != null
+                        && target.equals(coverage.targets().get(target.getId().index()))
+                ? coverage
+                : null;
     }
 
     private void subscribeTargets(Map<Integer, ExchangeShard> newTargets) {
@@ -156,6 +190,7 @@ public final class SiteImporter {
         private Map<Integer, ExchangeShard> polledTargets = Map.of();
         private List<ExchangeShard> servedTargets = List.of();
         private long pollNanos;
+        private long truncationNanos = Long.MIN_VALUE;
 
         Session(WorkerInfo worker) {
             this.worker = worker;
@@ -196,7 +231,9 @@ public final class SiteImporter {
                     polledTargets,
                     Math.min(
                             scheduler.getNanoTime(),
-                            pollNanos + TimeUnit.MILLISECONDS.toNanos(update.getCompleteAfterMs())));
+                            pollNanos + TimeUnit.MILLISECONDS.toNanos(update.getCompleteAfterMs())),
+                    scheduler.getNanoTime());
+            truncationNanos = update.getTruncated() ? scheduler.getNanoTime() : truncationNanos;
             BitSet.valueOf(update.getCompleteShards().toByteArray()).stream()
                     .filter(this::ownsShard)
                     .forEach(index -> coverageBySourceShard.put(index, coverage));
@@ -237,6 +274,7 @@ public final class SiteImporter {
             pollNanos = scheduler.getNanoTime();
             connection.send(CheckpointRequest.newBuilder()
                     .setPoll(true)
+                    .setRelaySilenceMs(relaySilenceMs)
                     .setMaxSilenceMs(targets.values().stream()
                             .mapToLong(ExchangeShard::getMaxSilenceMs)
                             .max()
