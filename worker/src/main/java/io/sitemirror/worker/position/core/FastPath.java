@@ -114,7 +114,9 @@ public final class FastPath {
                         && CommitRules.mayFollowRestart(
                                 subscribed, previousTimestampMs, commit.timestampMs, group.settings))
                 || (resemblesReset
-                        ? advance && table.getResetCount(index) != CommitRules.MAX_RESET_COUNT
+                        ? advance
+                                && table.getResetCount(index) != CommitRules.MAX_RESET_COUNT
+                                && group.facts.distinguishesResets()
                         : table.getResetCount(index) != 0)) {
             return false;
         }
@@ -122,6 +124,9 @@ public final class FastPath {
         if (advance) {
             changes |= applyAdvance(group, index, commit, originOffset);
             table.setMetadataHash(index, metadataHash);
+            if (resemblesReset) {
+                table.setResetCount(index, Math.min(CommitRules.MAX_RESET_COUNT, table.getResetCount(index) + 1));
+            }
         } else if (!CommitRules.isRepetitionStored(
                 subscribed, previousTimestampMs, commit.timestampMs, group.settings)) {
             changes = 0;

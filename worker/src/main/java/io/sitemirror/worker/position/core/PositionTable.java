@@ -232,6 +232,11 @@ final class PositionTable {
         return (int) (getValue(index, PACKED) >> RESET_COUNT_SHIFT) & FIELD_MASK;
     }
 
+    void setResetCount(int index, int resetCount) {
+        long others = getValue(index, PACKED) & ~((long) FIELD_MASK << RESET_COUNT_SHIFT);
+        setValue(index, PACKED, others | ((long) resetCount << RESET_COUNT_SHIFT));
+    }
+
     int getMetadataHash(int index) {
         return (int) (getValue(index, PACKED) >> Integer.SIZE);
     }

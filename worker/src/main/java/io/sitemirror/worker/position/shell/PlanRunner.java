@@ -6,6 +6,7 @@ import io.sitemirror.worker.position.commit.OffsetWrite;
 import io.sitemirror.worker.position.commit.WritePlanner;
 import io.sitemirror.worker.position.core.Checkpoint;
 import io.sitemirror.worker.position.core.GroupEvent;
+import io.sitemirror.worker.position.core.LogView;
 import io.sitemirror.worker.position.core.OffsetPlan;
 import io.sitemirror.worker.position.core.OffsetPlanner;
 import io.sitemirror.worker.position.core.Position;
@@ -145,11 +146,32 @@ final class PlanRunner implements WritePlanner {
         if (position.removed || position.clamped || position.prefetched) {
             return false;
         }
-        if (!advances.tryPrefetch(position)) {
+        if (!advances.tryPrefetch(position) && !tryPrefetchOnlyCheckpoint(position)) {
             startLookups(position);
         }
         position.prefetched = !view.isPending();
         return view.isPending();
+    }
+
+    /** Spares the first positions of a group a plan of their own. Returns false if a lookup is pending, which the plan must note. */
+    private boolean tryPrefetchOnlyCheckpoint(TrackedPosition position) {
+        Position content = position.readPosition();
+        view.select(position);
+        if (content.checkpoints.size() != 1) {
+            return content.checkpoints.isEmpty() && content.hasOwnCommit();
+        }
+        Checkpoint checkpoint = content.checkpoints.get(0);
+        if (checkpoint.getSite().equals(table.getScope().site())) {
+            return content.hasOwnCommit();
+        }
+        if (content.hasOffset()
+                || !position.group.isIncluded()
+                || view.findTopic() == null
+                || view.toLocal(checkpoint.progress(), LogView.NOTHING_REACHED, 0) == null) {
+            return false;
+        }
+        view.findTopicId();
+        return true;
     }
 
     private void startLookups(TrackedPosition position) {
