@@ -129,7 +129,12 @@ public final class SimulatedBrokers {
         return IntStream.range(0, partitionCount)
                 .mapToObj(index -> getReplicas(new TopicPartition(topic, index)))
                 .map(assigned -> new CoordinatorReplicas.Replicas(
-                        assigned, assigned.stream().filter(id -> id != fencedId).toList()))
+                        assigned.stream()
+                                .filter(id -> id != fencedId)
+                                .findFirst()
+                                .orElse(-1),
+                        assigned,
+                        assigned.stream().filter(id -> id != fencedId).toList()))
                 .toList();
     }
 

@@ -54,7 +54,8 @@ final class CoordinatorReplicaCache {
                 .filter(topic -> topicName.equals(topic.name()))
                 .flatMap(topic -> topic.partitions().stream())
                 .sorted(Comparator.comparingInt(partition -> partition.partitionIndex()))
-                .map(partition -> new CoordinatorReplicas.Replicas(partition.replicaNodes(), partition.isrNodes()))
+                .map(partition -> new CoordinatorReplicas.Replicas(
+                        partition.leaderId(), partition.replicaNodes(), partition.isrNodes()))
                 .toList();
     }
 }

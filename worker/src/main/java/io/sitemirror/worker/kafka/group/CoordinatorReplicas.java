@@ -7,10 +7,10 @@ import java.util.List;
 public record CoordinatorReplicas(List<Replicas> offsetsPartitions, List<Replicas> transactionPartitions) {
     public static final CoordinatorReplicas UNKNOWN = new CoordinatorReplicas(List.of(), List.of());
 
-    private static final Replicas NO_REPLICAS = new Replicas(List.of(), List.of());
+    private static final Replicas NO_REPLICAS = new Replicas(-1, List.of(), List.of());
 
-    /** The broker IDs of one partition. */
-    public record Replicas(List<Integer> assigned, List<Integer> inSync) {}
+    /** The broker IDs of one partition. {@code leader} is -1 if there is none. */
+    public record Replicas(int leader, List<Integer> assigned, List<Integer> inSync) {}
 
     public Replicas getOffsetsReplicas(int partition) {
         return partition < offsetsPartitions.size() ? offsetsPartitions.get(partition) : NO_REPLICAS;

@@ -39,6 +39,10 @@ final class CommitRequests {
                 .forEach(this::addRequests);
     }
 
+    int getRequestCount() {
+        return writesByRequest.size();
+    }
+
     List<CommitPipeline.Request> createRequests() {
         return writesByRequest.stream().map(CommitRequests::createRequest).toList();
     }

@@ -44,6 +44,7 @@ public final class ShardCommitter {
     private long catchUpEndNanos = Long.MIN_VALUE;
     private long progressNanos;
     private long markerNanos = Long.MIN_VALUE;
+    private int lastRequestCount;
     private boolean overloaded;
 
     /** The reader of {@code context} must have replayed the log. */
@@ -123,7 +124,12 @@ public final class ShardCommitter {
             cancelPreparation();
             return false;
         }
-        return context.scheduler().tryAcquirePermit(session.getShard());
+        int brokerId = session.getContext()
+                .writer()
+                .getCoordinatorReplicas()
+                .getOffsetsReplicas(session.getShard().index())
+                .leader();
+        return context.scheduler().tryAcquirePermit(session.getShard(), brokerId, lastRequestCount);
     }
 
     /** Lets other shards begin their transactions first. No transaction may be running. */
@@ -135,6 +141,7 @@ public final class ShardCommitter {
     public void commitWrites(List<OffsetWrite> writes, boolean moreQueued) {
         if (writes.isEmpty()) {
             overloaded = false;
+            lastRequestCount = 0;
             progressNanos = session.getNanoTime();
             cancelPreparation();
             return;
@@ -144,6 +151,7 @@ public final class ShardCommitter {
         }
         transaction = new TranslationTransaction(
                 context, Objects.requireNonNull(producer), writeOrder.sortWrites(writes), sizeLimit);
+        lastRequestCount = transaction.getRequestCount();
         transaction.beginTransaction();
     }
 

@@ -1,5 +1,6 @@
 package io.sitemirror.worker.position.commit;
 
+import io.sitemirror.worker.kafka.ConnectionRange;
 import io.sitemirror.worker.kafka.TransactionProgress;
 import io.sitemirror.worker.position.session.ShardId;
 import io.sitemirror.worker.runtime.Scheduler;
@@ -9,6 +10,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Limits the position transactions that a worker has in flight, and tells a stalled coordinator from a slow cluster.
@@ -25,6 +27,12 @@ public final class TransactionScheduler {
     /** Markers can be slow without a queue, and 50 shards would then take turns for longer than the promised age. */
     private static final long MAX_PERMIT_WAIT_NANOS = Duration.ofMillis(300).toNanos();
 
+    /**
+     * Six requests for each connection keep a broker busy while the next transaction begins. Further ones would wait in an
+     * open transaction, where their offsets age, block consumers and miss the send timeout.
+     */
+    private static final int MAX_REQUEST_COUNT_PER_BROKER = 6 * ConnectionRange.GROUP_WRITE.getCount(true);
+
     private static final Duration MIN_PERMIT_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration QUEUE_DELAY_PER_TRANSACTION = Duration.ofMillis(150);
     private static final long ORDER_TOLERANCE_NANOS = Duration.ofMillis(50).toNanos();
@@ -37,11 +45,13 @@ public final class TransactionScheduler {
     /** After a longer pause of this thread, responses may be waiting in its sockets. */
     private static final long MAX_TICK_GAP_NANOS = Duration.ofMillis(350).toNanos();
 
-    /** When each running transaction began. */
-    private final Map<ShardId, Long> startNanosByShard = new HashMap<>();
+    /** A shard that has waited or run since {@code startNanos}, and has {@code requestCount} commits to send to {@code brokerId}. */
+    private record Permit(long startNanos, int brokerId, int requestCount) {}
 
-    /** Since when each shard has waited for a permit, in that order. */
-    private final Map<ShardId, Long> waitingShards = new LinkedHashMap<>();
+    private final Map<ShardId, Permit> runningShards = new HashMap<>();
+
+    /** In the order of their arrival. */
+    private final Map<ShardId, Permit> waitingShards = new LinkedHashMap<>();
 
     /** By broker ID, when a transaction last completed that had a replica there. */
     private final Map<Integer, Long> successNanosByBroker = new HashMap<>();
@@ -69,27 +79,45 @@ public final class TransactionScheduler {
         tickNanos = nowNanos;
     }
 
-    /** Returns whether {@code shard} may begin a transaction. If not, it keeps its position in a FIFO queue. */
-    boolean tryAcquirePermit(ShardId shard) {
-        long waitStartNanos = waitingShards.computeIfAbsent(shard, unused -> clock.getNanoTime());
-        if (startNanosByShard.size() >= transactionLimit) {
+    /**
+     * Returns whether {@code shard} may begin a transaction. If not, it keeps its position in a FIFO queue.
+     *
+     * @param brokerId the shard's group coordinator
+     * @param expectedRequestCount the share of that broker which the shard reserves while it waits
+     */
+    boolean tryAcquirePermit(ShardId shard, int brokerId, int expectedRequestCount) {
+        long nowNanos = clock.getNanoTime();
+        long waitStartNanos = waitingShards
+                .compute(
+                        shard,
+                        (unused, known) -> new Permit(
+                                known == null ? nowNanos : known.startNanos(), brokerId, expectedRequestCount))
+                .startNanos();
+        if (runningShards.size() >= transactionLimit || isBrokerFull(shard, brokerId)) {
             // Transactions that wait for a failed broker must not delay the other shards.
-            startNanosByShard.values().removeIf(startNanos -> isStalled(startNanos, MIN_PERMIT_TIMEOUT));
+            runningShards.values().removeIf(permit -> isStalled(permit.startNanos(), MIN_PERMIT_TIMEOUT));
         }
-        if (clock.getNanoTime() - waitStartNanos < MAX_PERMIT_WAIT_NANOS
-                && waitingShards.keySet().stream()
-                        .limit(Math.max(0, transactionLimit - startNanosByShard.size()))
-                        .noneMatch(shard::equals)) {
+        if (isBrokerFull(shard, brokerId)
+                || (nowNanos - waitStartNanos < MAX_PERMIT_WAIT_NANOS
+                        && waitingShards.keySet().stream()
+                                .limit(Math.max(0, transactionLimit - runningShards.size()))
+                                .noneMatch(shard::equals))) {
             return false;
         }
         waitingShards.remove(shard);
-        startNanosByShard.put(shard, clock.getNanoTime());
+        runningShards.put(shard, new Permit(nowNanos, brokerId, 0));
         return true;
+    }
+
+    /** Sets the number of commit requests that the running transaction of {@code shard} has yet to complete. */
+    void setRequestCount(ShardId shard, int requestCount) {
+        runningShards.computeIfPresent(
+                shard, (unused, permit) -> new Permit(permit.startNanos(), permit.brokerId(), requestCount));
     }
 
     /** Releases the permit of {@code shard}, or its position in the queue. */
     void releasePermit(ShardId shard) {
-        startNanosByShard.remove(shard);
+        runningShards.remove(shard);
         waitingShards.remove(shard);
     }
 
@@ -128,7 +156,7 @@ public final class TransactionScheduler {
     /** As {@link #isStalled}, but allows for a queue of all running transactions until a later one has overtaken. */
     boolean isCoordinatorStalled(long startNanos, Duration minTimeout) {
         int queuedCount =
-                lastEndStartNanos > startNanos + ORDER_TOLERANCE_NANOS ? 0 : Math.max(0, startNanosByShard.size() - 1);
+                lastEndStartNanos > startNanos + ORDER_TOLERANCE_NANOS ? 0 : Math.max(0, runningShards.size() - 1);
         return isStalled(startNanos, minTimeout.plus(QUEUE_DELAY_PER_TRANSACTION.multipliedBy(queuedCount)));
     }
 
@@ -140,6 +168,17 @@ public final class TransactionScheduler {
     boolean isBrokerHealthy(int brokerId) {
         return successNanosByBroker.getOrDefault(brokerId, Long.MIN_VALUE)
                 > clock.getNanoTime() - MAX_SUCCESS_AGE_NANOS;
+    }
+
+    private boolean isBrokerFull(ShardId shard, int brokerId) {
+        Stream<Permit> earlierWaiters = waitingShards.entrySet().stream()
+                .takeWhile(entry -> !entry.getKey().equals(shard))
+                .map(Map.Entry::getValue);
+        return Stream.concat(runningShards.values().stream(), earlierWaiters)
+                        .filter(permit -> permit.brokerId() == brokerId)
+                        .mapToInt(Permit::requestCount)
+                        .sum()
+                >= MAX_REQUEST_COUNT_PER_BROKER;
     }
 
     private long getMedianLatencyNanos() {

@@ -90,7 +90,12 @@ final class TranslationTransaction {
         step = new Beginning(startNanos);
     }
 
+    int getRequestCount() {
+        return requests.getRequestCount();
+    }
+
     void beginTransaction() {
+        context.scheduler().setRequestCount(session.getShard(), getRequestCount());
         ShardContext io = session.getContext();
         io.transactions()
                 .addOffsets(
@@ -226,6 +231,7 @@ final class TranslationTransaction {
         if (!(step instanceof Sending)) {
             return;
         }
+        context.scheduler().setRequestCount(session.getShard(), 0);
         requests.applyResults(rejectionsByRequest, acceptedWrites::add, context.planner()::rejectWrite);
         List<ShardPosition> unsentPositions = requests.getUnsentPositions();
         if (!unsentPositions.isEmpty()) {

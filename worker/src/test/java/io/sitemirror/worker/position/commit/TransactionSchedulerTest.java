@@ -25,15 +25,48 @@ class TransactionSchedulerTest {
         List<ShardId> shards = IntStream.range(0, SHARD_COUNT)
                 .mapToObj(index -> new ShardId(index, SHARD_COUNT))
                 .toList();
-        List<ShardId> waitingShards = shards.stream()
-                .filter(shard -> !scheduler.tryAcquirePermit(shard))
-                .toList();
+        List<ShardId> waitingShards =
+                shards.stream().filter(shard -> !tryAcquirePermit(shard)).toList();
         assertThat(waitingShards).hasSize(SHARD_COUNT - 3);
 
         clock.advanceTime(Duration.ofMillis(200));
-        assertThat(waitingShards).noneMatch(scheduler::tryAcquirePermit);
+        assertThat(waitingShards).noneMatch(this::tryAcquirePermit);
 
         clock.advanceTime(Duration.ofMillis(100));
-        assertThat(waitingShards).allMatch(scheduler::tryAcquirePermit);
+        assertThat(waitingShards).allMatch(this::tryAcquirePermit);
+    }
+
+    @Test
+    void unsentCommitsDelayOnlyTheShardsOfTheirBrokerInTheOrderOfArrival() {
+        List<ShardId> shards = IntStream.range(0, 4)
+                .mapToObj(index -> new ShardId(index, SHARD_COUNT))
+                .toList();
+        assertThat(scheduler.tryAcquirePermit(shards.get(0), 1, 0)).isTrue();
+        scheduler.setRequestCount(shards.get(0), 1_000);
+
+        assertThat(scheduler.tryAcquirePermit(shards.get(1), 1, 1_000)).isFalse();
+        assertThat(scheduler.tryAcquirePermit(shards.get(2), 1, 1_000)).isFalse();
+        assertThat(scheduler.tryAcquirePermit(shards.get(3), 2, 1_000)).isTrue();
+        clock.advanceTime(Duration.ofMillis(500));
+        assertThat(scheduler.tryAcquirePermit(shards.get(1), 1, 1_000)).isFalse();
+
+        scheduler.setRequestCount(shards.get(0), 0);
+        assertThat(scheduler.tryAcquirePermit(shards.get(2), 1, 1_000)).isFalse();
+        assertThat(scheduler.tryAcquirePermit(shards.get(1), 1, 1_000)).isTrue();
+    }
+
+    @Test
+    void stalledCommitsDelayTheOtherShardsForOneSecond() {
+        ShardId stalled = new ShardId(0, SHARD_COUNT);
+        assertThat(tryAcquirePermit(stalled)).isTrue();
+        scheduler.setRequestCount(stalled, 1_000);
+
+        clock.advanceTime(Duration.ofSeconds(1));
+
+        assertThat(tryAcquirePermit(new ShardId(1, SHARD_COUNT))).isTrue();
+    }
+
+    private boolean tryAcquirePermit(ShardId shard) {
+        return scheduler.tryAcquirePermit(shard, 1, 0);
     }
 }
