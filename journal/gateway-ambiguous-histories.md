@@ -37,7 +37,8 @@ The new site cannot tell such a group from a new one, so it takes the side that 
 | Compare only the formerly active site | A site can have missed a generation. |
 
 The cost: after a switch away from a dark site, a new `latest` group reads each topic from its start, until that site returns or is removed.
-The first version compared the gateway's wall clock with the worker's. The simulation's clock offsets failed it, and the query now has an age.
+OffsetFetch needs only Describe, so the first version let any observer of a group cause its seeds. The gateway now sends a commit of an unknown member first, which shows whether the client could store them itself.
+That version also compared the gateway's wall clock with the worker's. The simulation's clock offsets failed it, and the query now has an age.
 
 ## Restores that reuse virtual offsets
 

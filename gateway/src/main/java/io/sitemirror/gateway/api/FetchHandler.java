@@ -64,7 +64,7 @@ final class FetchHandler {
     private final Set<TopicPartition> outOfRangePartitions;
     private boolean closed;
 
-    /** {@code outOfRangePartitions} gets the local partitions in which the first position on this connection was deleted. */
+    /** {@code outOfRangePartitions} gets the local partitions whose reset on this connection must pass no record. */
     FetchHandler(SessionContext context, TopicAccess access, Set<TopicPartition> outOfRangePartitions) {
         this.outOfRangePartitions = outOfRangePartitions;
         this.context = context;
@@ -174,6 +174,7 @@ final class FetchHandler {
                     && context.site()
                             .resets()
                             .addReset(clientId, new TopicPartition(topic, partition.partition()), rewindPosition)) {
+                outOfRangePartitions.add(key);
                 setError(result, Errors.OFFSET_OUT_OF_RANGE);
             } else if (progress.reader().isAt(log, position)) {
                 reads.add(new Read(progress.reader(), progress.run(), partition, result));

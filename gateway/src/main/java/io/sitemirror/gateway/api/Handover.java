@@ -35,7 +35,7 @@ final class Handover {
     static final long COMMIT_WAIT_MS = 600;
 
     /** A member without partitions acknowledges no revocation. */
-    private static final long REVOCATION_TIMEOUT_MS = 2_000;
+    static final long REVOCATION_TIMEOUT_MS = 2_000;
 
     private static final int REVOCATION_HEARTBEAT_INTERVAL_MS = 200;
     private static final long NOT_STARTED = -1;
@@ -43,6 +43,8 @@ final class Handover {
     private final SessionContext context;
     private final MemberRegistry members;
     private long revocationAgeMs = NOT_STARTED;
+    /** Whether the KIP-848 member has last reported an assignment that is not empty. It reports only changes. */
+    private boolean ownsPartitions;
 
     /** The group whose member was unknown to the coordinator after a switch. */
     private @Nullable String movedGroupId;
@@ -135,6 +137,9 @@ final class Handover {
     ConsumerGroupHeartbeatResponseData convertHeartbeat(
             ConsumerGroupHeartbeatRequestData request, ConsumerGroupHeartbeatResponseData response) {
         String groupId = request.groupId();
+        if (request.topicPartitions() != null) {
+            ownsPartitions = !request.topicPartitions().isEmpty();
+        }
         if (request.memberEpoch() < 0) {
             removeMember(groupId, request.memberId());
             return response;
@@ -152,8 +157,8 @@ final class Handover {
             return result.setHeartbeatIntervalMs((int) (CONSUMER_REBALANCE_AGE_MS - ageMs + 1));
         }
         revocationAgeMs = revocationAgeMs == NOT_STARTED ? ageMs : revocationAgeMs;
-        if ((request.topicPartitions() != null && request.topicPartitions().isEmpty())
-                || ageMs - revocationAgeMs > REVOCATION_TIMEOUT_MS) {
+        // The poll of a Java member can throw IllegalStateException if it is rejected while it owns partitions.
+        if (!ownsPartitions && (request.topicPartitions() != null || ageMs - revocationAgeMs > REVOCATION_TIMEOUT_MS)) {
             removeMember(groupId, request.memberId());
             return response;
         }

@@ -23,6 +23,7 @@ import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicR
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.ListOffsetsResponse;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves ListOffsets. The broker finds the local offset, and the gateway converts it to a position. The two bounds include each
@@ -63,11 +64,7 @@ final class ListOffsetsHandler {
                 topicResult.partitions().add(result);
                 PartitionLog log = context.getPartitions().findLog(topic.name(), partition.partitionIndex());
                 Errors error = topicErrors.get(topic.name());
-                Long resetPosition = context.site()
-                        .resets()
-                        .findPosition(
-                                request.header().clientId(),
-                                new TopicPartition(topic.name(), partition.partitionIndex()));
+                Long resetPosition = findResetPosition(request, topic.name(), partition, log);
                 if (error != null) {
                     result.setErrorCode(error.code());
                 } else if (resetPosition != null) {
@@ -112,6 +109,20 @@ final class ListOffsetsHandler {
                         localRequest, LOCAL_VERSION, request.header().clientId())
                 .thenCompose(local -> convertOffsets(local, queries)
                         .thenApply(unused -> response.setThrottleTimeMs(local.throttleTimeMs())));
+    }
+
+    /** Another connection can be another consumer's, for which the position is safe only in place of the log end. */
+    private @Nullable Long findResetPosition(
+            Request request, String topic, ListOffsetsPartition partition, @Nullable PartitionLog log) {
+        boolean applies = partition.timestamp() == ListOffsetsRequest.LATEST_TIMESTAMP
+                || (log != null
+                        && outOfRangePartitions.contains(log.getPartition().topicPartition()));
+        return applies
+                ? context.site()
+                        .resets()
+                        .findPosition(
+                                request.header().clientId(), new TopicPartition(topic, partition.partitionIndex()))
+                : null;
     }
 
     /**

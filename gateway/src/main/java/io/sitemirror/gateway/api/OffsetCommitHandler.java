@@ -208,6 +208,7 @@ final class OffsetCommitHandler {
                                 .setMaxAgeMs(Long.MAX_VALUE)
                                 .setFormerSite(Objects.requireNonNullElse(formerSite, ""));
                         var starts = resolver.resolveStarts(
+                                request.header().clientId(),
                                 query,
                                 unchecked.stream().map(commit -> commit.log).toList(),
                                 stored);

@@ -117,7 +117,7 @@ final class OffsetFetchHandler {
             // The group's last commits and rewinds before the switch must have arrived.
             GroupStartQuery.Builder query = resolver.createQuery(body.groupId(), ranElsewhere)
                     .setMaxAgeMs(context.site().getAgeMs());
-            var starts = resolver.resolveStarts(query, logs.values(), commits);
+            var starts = resolver.resolveStarts(request.header().clientId(), query, logs.values(), commits);
 
             starts.replaceAll(
                     (log, start) -> start.thenCompose(result -> replaceResetPolicy(log, result, ranElsewhere)));

@@ -21,6 +21,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopic;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
@@ -37,6 +42,9 @@ final class StartResolver {
 
     /** The last version with one group, and the first that waits for transactions, in which translations are committed. */
     private static final int LOCAL_VERSION = 7;
+
+    private static final int PROBE_VERSION = 6;
+    private static final String PROBE_MEMBER_ID = "sitemirror-access-probe";
 
     /** Covers the time in which gateways learn of a switch, and the error of the clock that has decided it. */
     private static final long SWITCH_MARGIN_MS = 60_000;
@@ -109,7 +117,7 @@ final class StartResolver {
      * @param query has all fields but the topics
      */
     Map<PartitionLog, CompletableFuture<Start>> resolveStarts(
-            GroupStartQuery.Builder query, Collection<PartitionLog> logs, Commits commits) {
+            String clientId, GroupStartQuery.Builder query, Collection<PartitionLog> logs, Commits commits) {
         List<PartitionLog> orderedLogs = new ArrayList<>();
         logs.stream()
                 .collect(Collectors.groupingBy(log -> log.getPartition().topic()))
@@ -124,8 +132,10 @@ final class StartResolver {
         if (logs.isEmpty()) {
             return starts;
         }
-        var answer =
-                context.site().workers().sendQuery(GatewayQuery.newBuilder().setGroup(query));
+        var answer = checkSeedAccess(clientId, query.getGroup(), logs, commits)
+                .thenCompose(maySeed -> context.site()
+                        .workers()
+                        .sendQuery(GatewayQuery.newBuilder().setGroup(query.setMaySeed(maySeed))));
         for (int index = 0; index < orderedLogs.size(); index++) {
             int partitionIndex = index;
             PartitionLog log = orderedLogs.get(index);
@@ -155,6 +165,36 @@ final class StartResolver {
                         .anyMatch(end -> end > start.localPosition()
                                 && !(VirtualOffsets.isSameEpoch(end, start.position()) && end <= start.position())
                                 && !VirtualOffsets.isSameEpoch(end, position)));
+    }
+
+    /** A broker authorizes a commit before its coordinator rejects the unknown member, so this one stores nothing. */
+    private CompletableFuture<Boolean> checkSeedAccess(
+            String clientId, String groupId, Collection<PartitionLog> logs, Commits commits) {
+        ByTopic<String, OffsetCommitRequestPartition> partitions = new ByTopic<>();
+        logs.stream()
+                .map(log -> log.getPartition().topicPartition())
+                .filter(partition ->
+                        requireNonNull(commits.partitions().get(partition)).committedOffset() == NO_POSITION)
+                .forEach(partition -> partitions.addPartition(
+                        partition.topic(),
+                        new OffsetCommitRequestPartition()
+                                .setPartitionIndex(partition.partition())
+                                .setCommittedOffset(NO_POSITION)));
+        OffsetCommitRequestData probe = new OffsetCommitRequestData()
+                .setGroupId(groupId)
+                .setMemberId(PROBE_MEMBER_ID)
+                .setGenerationIdOrMemberEpoch(Integer.MAX_VALUE)
+                .setTopics(partitions.listTopics((name, items) ->
+                        new OffsetCommitRequestTopic().setName(name).setPartitions(items)));
+        if (probe.topics().isEmpty() || context.route().generation() == 1) {
+            return completedFuture(false);
+        }
+        return context.broker()
+                .<OffsetCommitResponseData>sendRequest(probe, PROBE_VERSION, clientId)
+                .thenApply(response -> response.topics().stream()
+                        .flatMap(topic -> topic.partitions().stream())
+                        .noneMatch(result ->
+                                Errors.forCode(result.errorCode()).exception() instanceof AuthorizationException));
     }
 
     private CompletableFuture<Start> resolveStart(

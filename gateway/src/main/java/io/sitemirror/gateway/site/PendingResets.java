@@ -25,13 +25,14 @@ public final class PendingResets {
         return true;
     }
 
-    /** Returns the answer to the client's ListOffsets request, or null if the broker's applies. */
+    /** Returns the position to which a consumer with this client ID must be reset, or null. */
     public @Nullable Long findPosition(String clientId, TopicPartition virtualPartition) {
         return positions.get(new Key(clientId.hashCode(), virtualPartition));
     }
 
-    /** Ends the reset if {@code position} is its result. */
+    /** Ends the reset if {@code position} passes none of its records. */
     public void recordSeek(String clientId, TopicPartition virtualPartition, long position) {
-        positions.remove(new Key(clientId.hashCode(), virtualPartition), position);
+        positions.computeIfPresent(
+                new Key(clientId.hashCode(), virtualPartition), (key, pending) -> position <= pending ? null : pending);
     }
 }

@@ -6,6 +6,7 @@ import static io.sitemirror.gateway.api.SimulatedSite.callSession;
 import static io.sitemirror.gateway.testing.SimulatedLog.toPosition;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sitemirror.gateway.numbering.Namespace;
 import io.sitemirror.gateway.numbering.VirtualOffsets;
 import io.sitemirror.worker.route.Route;
 import java.util.List;
@@ -64,6 +65,25 @@ class HandoverTest extends GroupScenario {
 
         ConsumerGroupHeartbeatResponseData last = callSession(session, request.setTopicPartitions(List.of()), 1);
         assertThat(last.errorCode()).isEqualTo(Errors.UNKNOWN_MEMBER_ID.code());
+    }
+
+    @Test
+    void consumerProtocolMemberIsNotRejectedWhileItOwnsPartitions() throws Exception {
+        ConsumerGroupHeartbeatRequestData request = new ConsumerGroupHeartbeatRequestData()
+                .setGroupId("billing")
+                .setMemberId("member")
+                .setMemberEpoch(4);
+        callSession(
+                session,
+                request.duplicate()
+                        .setTopicPartitions(List.of(new ConsumerGroupHeartbeatRequestData.TopicPartitions()
+                                .setTopicId(Namespace.computeTopicId("orders"))
+                                .setPartitions(List.of(COPY_PARTITION)))),
+                1);
+        Thread.sleep(Handover.REVOCATION_TIMEOUT_MS + 10);
+
+        ConsumerGroupHeartbeatResponseData response = callSession(session, request, 1);
+        assertThat(response.errorCode()).isZero();
     }
 
     @Test

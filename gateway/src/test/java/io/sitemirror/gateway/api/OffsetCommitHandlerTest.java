@@ -95,6 +95,15 @@ class OffsetCommitHandlerTest extends GroupScenario {
     }
 
     @Test
+    void resetReplacesTheLogStartOnlyOnItsOwnConnection() throws Exception {
+        ClientSession reader = passLostTail();
+
+        assertThat(listOffset(reader, ListOffsetsRequest.EARLIEST_TIMESTAMP)).isEqualTo(toPosition(104));
+        assertThat(listOffset(openReader(), ListOffsetsRequest.EARLIEST_TIMESTAMP))
+                .isEqualTo(VirtualOffsets.BEGINNING);
+    }
+
+    @Test
     void consumerWhoseResetWentToAnotherGatewayIsRewoundAgain() throws Exception {
         passLostTail().close();
         ClientSession reader = openReader();
@@ -208,8 +217,12 @@ class OffsetCommitHandlerTest extends GroupScenario {
     }
 
     private static long listLatestOffset(ClientSession reader) throws Exception {
+        return listOffset(reader, ListOffsetsRequest.LATEST_TIMESTAMP);
+    }
+
+    private static long listOffset(ClientSession reader, long timestamp) throws Exception {
         ListOffsetsRequestData request = SampleRequests.createListOffsets(COPY_PARTITION);
-        request.topics().get(0).partitions().get(0).setTimestamp(ListOffsetsRequest.LATEST_TIMESTAMP);
+        request.topics().get(0).partitions().get(0).setTimestamp(timestamp);
         ListOffsetsResponseData response = callSession(reader, request, 7);
         return response.topics().get(0).partitions().get(0).offset();
     }

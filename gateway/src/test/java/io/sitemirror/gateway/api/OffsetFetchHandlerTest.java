@@ -40,6 +40,16 @@ class OffsetFetchHandlerTest extends GroupScenario {
         assertThat(fetchCommit(ORIGIN_PARTITION).committedOffset()).isEqualTo(-1);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void workersMaySeedOnlyForAClientThatMayCommit(boolean mayCommit) throws Exception {
+        site.mayCommit = mayCommit;
+        fetchPosition();
+
+        assertThat(site.lastQuery.getMaySeed()).isEqualTo(mayCommit);
+        assertThat(site.commits).isEmpty();
+    }
+
     @Test
     void addedPartitionWaitsForItsSeed() throws Exception {
         site.startEditor = start -> {

@@ -130,6 +130,8 @@ final class SimulatedSite implements BrokerChannel, Workers, LogAccess {
     Errors consumerGroupError = Errors.GROUP_ID_NOT_FOUND;
     Errors fetchError = Errors.NONE;
     boolean authenticated = true;
+    boolean mayCommit = true;
+    GroupStartQuery lastQuery;
 
     private final Namespace namespace = new Namespace(ROUTE.slots(), "east");
     private final PartitionDirectory partitions = new PartitionDirectory(
@@ -225,6 +227,7 @@ final class SimulatedSite implements BrokerChannel, Workers, LogAccess {
 
     @Override
     public CompletableFuture<GatewayAnswer> sendQuery(GatewayQuery.Builder query) {
+        lastQuery = query.getGroup();
         GroupStart.Builder result = group.clone();
         for (GroupStartQuery.Topic topic : query.getGroup().getTopicsList()) {
             OffsetCommitRequestPartition commit = commits.get(new TopicPartition(topic.getName(), 0));
@@ -387,7 +390,10 @@ final class SimulatedSite implements BrokerChannel, Workers, LogAccess {
                             || getTopicIds().get(candidate).equals(topic.topicId()))
                     .findFirst()
                     .orElse(null);
-            Errors groupError = request.memberId().isEmpty() ? Errors.NONE : memberError;
+            Errors knownMemberError = request.memberId().equals("member") ? memberError : Errors.UNKNOWN_MEMBER_ID;
+            Errors groupError = !mayCommit
+                    ? Errors.GROUP_AUTHORIZATION_FAILED
+                    : request.memberId().isEmpty() ? Errors.NONE : knownMemberError;
             Errors error = name == null ? Errors.UNKNOWN_TOPIC_ID : groupError;
             if (error == Errors.NONE) {
                 commits.put(new TopicPartition(name, 0), topic.partitions().get(0));

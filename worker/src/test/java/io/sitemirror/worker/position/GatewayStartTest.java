@@ -126,6 +126,16 @@ class GatewayStartTest extends PositionScenario {
     }
 
     @Test
+    void clientThatMayNotCommitCausesNoSeed() {
+        switchDuringCut();
+        query.setMaySeed(false);
+        assertThat(listAnswers(harbor)).anyMatch(answer -> answer.getGroup().getRanElsewhere());
+
+        mesh.advanceSeconds(2);
+        assertThat(fetchStart().getCommittedOffset()).isEqualTo(-1);
+    }
+
+    @Test
     void declaredLatestGroupKeepsItsResetPolicyUnlessTheGatewayHasSeenIt() {
         configureGroups("latest: [shipping]");
         switchDuringCut();
@@ -163,7 +173,7 @@ class GatewayStartTest extends PositionScenario {
         mesh.cutLink(north, east);
         north.commitPosition("shipping", ORIGIN, 500);
         mesh.advanceSeconds(10);
-        query.setGroup("shipping").setSwitchAgeMs(2_000);
+        query.setGroup("shipping").setMaySeed(true).setSwitchAgeMs(2_000);
     }
 
     private void assertResetPolicyApplies() {

@@ -32,7 +32,7 @@ record StartDescriber(
                     .setFailure("The latest checkpoints of site " + awaitedSite + " have not arrived yet");
         }
         boolean ranElsewhere = mirrored && mayHaveRunElsewhere(query);
-        if (ranElsewhere) {
+        if (ranElsewhere && query.getMaySeed()) {
             commands.seedPartitions(query.getGroup(), listMirroredPartitions(query));
         }
         TrackedGroup group = mirrored ? table.groups.get(query.getGroup()) : null;
