@@ -53,7 +53,7 @@ final class CompressionPolicy {
         private final Map<Compression, Double> sampleSizes = new EnumMap<>(Compression.class);
         private final Set<Compression> candidates;
 
-        /** A compression replaces one that takes less CPU only if its samples are smaller by this fraction. */
+        /** A higher level replaces a lower one only if its samples are smaller by this fraction. */
         private final double minGain;
 
         private Compression compression = Compression.FAST_COLUMNS;
@@ -81,7 +81,8 @@ final class CompressionPolicy {
                         candidate,
                         (double) sizes.getOrDefault(candidate, 0),
                         (previous, current) -> PREVIOUS_SAMPLES_WEIGHT * previous + current);
-                if (size < (1 - minGain) * smallestSize) {
+                // Columns need no minimum gain, which one sample of an incompressible topic would hide for long.
+                if (size < (candidate == Compression.FAST_COLUMNS ? 1 : 1 - minGain) * smallestSize) {
                     compression = candidate;
                     smallestSize = size;
                 }
@@ -116,7 +117,7 @@ final class CompressionPolicy {
         }
     }
 
-    private final Selector budgetedLink = new Selector(Compression.FAST_COLUMNS, /* minGain= */ 0.04);
+    private final Selector budgetedLink = new Selector(Compression.FAST_COLUMNS, /* minGain= */ 0);
     private final Tier limitedLink =
             new Tier(/* blockedTimeWeight= */ 5, /* encodingTimeWeight= */ 1, /* minGain= */ 0.04);
     private final Tier idleEncoder =

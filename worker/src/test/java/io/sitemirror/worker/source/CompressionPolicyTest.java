@@ -85,7 +85,7 @@ class CompressionPolicyTest {
         policy.addBlockedTime(ONE_SECOND_NANOS);
         policy.addEncodingTime(ONE_SECOND_NANOS / 10);
 
-        assertThat(selectAfterSamples(99, 98, 97)).isEqualTo(Compression.FAST);
+        assertThat(selectAfterSamples(101, 98, 97)).isEqualTo(Compression.FAST);
         assertThat(selectAfterSamples(75, 74, 73)).isEqualTo(Compression.FAST_COLUMNS);
         assertThat(selectAfterSamples(85, 76, 75)).isEqualTo(Compression.MEDIUM_COLUMNS);
         assertThat(selectAfterSamples(120, 80, 66)).isEqualTo(Compression.STRONG_COLUMNS);
@@ -93,7 +93,7 @@ class CompressionPolicyTest {
 
     @Test
     void usesColumnsOnlyForAGainAndALargePayload() {
-        assertThat(selectAfterSamples(98, 50, 40)).isEqualTo(Compression.FAST);
+        assertThat(selectAfterSamples(101, 50, 40)).isEqualTo(Compression.FAST);
         assertThat(selectAfterSamples(75, 50, 40)).isEqualTo(Compression.FAST_COLUMNS);
         assertThat(planPayload(Map.of("orders", 100_000L)).compression()).isEqualTo(Compression.FAST);
     }
@@ -106,6 +106,14 @@ class CompressionPolicyTest {
 
         policy.addBlockedTime(ONE_SECOND_NANOS);
         assertThat(selectAfterSamples(75, 75, 75)).isEqualTo(Compression.FAST_COLUMNS);
+    }
+
+    @Test
+    void keepsColumnsAfterASampleOfAnIncompressibleTopic() {
+        selectAfterSamples(70, 70, 70);
+        policy.addSample(Map.of(Compression.FAST, 1000, Compression.FAST_COLUMNS, 1001));
+
+        assertThat(sendPayload(SIZE / 4, "orders")).isEqualTo(Compression.FAST_COLUMNS);
     }
 
     @Test
