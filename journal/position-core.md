@@ -188,10 +188,8 @@ Heap is the core's own, including the group's share; the shell adds its objects.
 
 | Case | Class | Why it is open |
 |---|---|---|
-| A raised start passes deleted records in or after a lost tail, or the group is then deleted at that site | Skip | Gaps have no history ID; see the history seeds above |
-| An `assign()` consumer restarts within seconds of a deletion of its unread records | Skip | It equals a running consumer that has read them |
-| With one replica, a tail is lost between two samples, and a consumer commits in it | Skip | See the first proof |
-| A member joins before an expired offset is restored, and starts at `latest` | Skip | See the second proof |
+| A running consumer commits between a deletion of its unread records and the next sample of the log start | Skip | See [position-gaps.md](position-gaps.md#raised-starts) |
+| With one replica, a tail is lost between two samples, and a consumer commits in it | Skip | See below |
 | A topic is deleted, and an unread rewind in it is compacted | Lost rewind | The only safe reaction rewinds every group of the topic to its start. A compaction lag prevents it. |
 | Kafka's tools delete a group at a site where it has never run | Lost reset | Counting it would let a cleanup of empty groups remove the offsets of a standby site. `delete-group` exists. |
 | A checkpoint without an ID reaches a restored origin that does not know the lost history | Skip, until the copy finds the divergence | Refusing all such checkpoints would stop the positions during a rolling upgrade |
@@ -205,7 +203,3 @@ in a crash; the replacement's timestamps precede the commit. Logs, epochs, histo
 records. No rule is exact in the first and safe in the second. This does not prove that the skip is unavoidable: taking every such commit for a lost
 tail closes it, and makes such clients repeat up to 5 minutes after every restart of a single broker. The exact result was kept, because a partition
 with one replica loses saved records in that crash anyway. The 5-minute rule has the same remainder for a longer `max.poll.interval.ms`.
-
-**A join before the restoration.** A member that fetched the restored offset 200 and read up to 900 writes the same records as one that found no offset
-and started at the log end, 890. Declaring a conflict would keep the other sites at 200 in both, at the price of a false conflict for every move
-in that window. The skip at the member's own site remains in either case, because brokers record no `OffsetFetch`. The start gate and the gateway prevent it.

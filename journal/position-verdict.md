@@ -60,6 +60,12 @@ The lag is that of the whole flow, so one paused topic keeps every transactional
 A trial with the production ID still moves production, because its records equal those of a move whose source returns with later commits.
 `position_overtaken` names the group, and `groups.owners` or `rehearse` prevent it.
 
+The only evidence is that production goes on. If it still advances behind the trial after `groups.max-overlap`, it now supersedes the trial as it overrides a rewind, also in its idle
+partitions. That adds no timer. A run that started on a clamped offset is exempt, and a takeover in that time forgets the overlap.
+
+No earlier decision keeps P5. In a move during a cut, North's consumers run on, East's start, process records and stop, and North's commit again before they restart. The joins, commits and departures are those
+of the trial, and P5 requires East's position at the restart; `PositionSimulation` checks that in `CONSUMPTION_DURING_CUT`. `groups.max-overlap` is the time for which the documents allow that history, so it is also the earliest decision.
+
 ## Late imports
 
 An import that was over 6 s old counted as an outage. Seeds now need imports that stand still: no checkpoint and no advance of their
@@ -84,5 +90,3 @@ more than a third of a core, so the next step is two or three pages in flight. T
 
 - A source of 023d4171 sends no transaction times, so its jobs are not recognized.
 - An empty topic that brokers create as `north.scans` at North is still mirrored as `north.north.scans`. The verdict ignores it.
-- A trial could be made harmless by default if a run that began and ended within another site's run did not count as a move. That changes
-  the merge rule, and the simulation's lower bound.

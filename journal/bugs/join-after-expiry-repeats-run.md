@@ -1,6 +1,6 @@
 # A group that joined just after its offset expired repeated its run
 
-Open. **Found by** seeds 35971, 41360, 43237 and 93403 of the position simulation at 060f4400. An independent test confirmed it on real processes.
+**Found by** seeds 35971, 41360, 43237 and 93403 of the position simulation at 060f4400. An independent test confirmed it on real processes.
 
 **Symptom.** A group had once been rewound. Its translation at East was removed, and a member joined there before the next one. The member fetched that one and ran, but the other sites did not follow.
 When it stopped within `groups.max-overlap`, East returned to the offset at which it had started, and `failover` exited with 0. Records were repeated, and none skipped.
@@ -13,6 +13,7 @@ When it stopped within `groups.max-overlap`, East returned to the offset at whic
 But a member that had found no offset, and started at `latest`, then moved all sites past a rewind that it had not replayed. Its records are the same as those of a member that fetched the translation,
 and a skip is worse than repeats.
 
-**Also open.** That test showed the same skip on 91d0dc26, and a conflict with `earliest`. In a group that was never rewound, the skip remains. No fix was tried.
+**Fix.** In a group that was never rewound, the skip remained. The first advance of such members now declares a conflict, as their commit does if it precedes the restoration. The other sites keep their offsets until `failover --to`.
+The cost is a false conflict for a member that has fetched the offset, in 11 of 1,500 simulation seeds. The oracle now permits a conflict if a restoration finds a subscribed member.
 
-**Test.** In `ConcurrentRewindTest`, `memberThatJoinsBeforeAnExpiredOffsetIsTranslatedAgainKeepsItsProgress` and `memberThatStartsAtLatestAfterARemovalMovesNoOtherSite` are expected to fail.
+**Test.** `ConcurrentRewindTest.memberThatJoinsBeforeARemovedOffsetIsRestoredMovesNoOtherSiteUntilAFailover` failed before.

@@ -2,7 +2,7 @@ package io.sitemirror.worker.position;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sitemirror.testing.KnownBug;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -100,10 +100,13 @@ class ConcurrentRewindTest extends CommitScenario {
         assertNewGroupPositions(900, 900, 900);
     }
 
-    /** The member fetches its offset after the translation that replaces the expired one. */
-    @Test
-    void memberThatJoinsBeforeAnExpiredOffsetIsTranslatedAgainKeepsItsProgress() {
-        commitWithoutLeaderEpoch(north, 20);
+    /** The member has either fetched the restored offset, or found none and started at {@code latest}. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void memberThatJoinsBeforeARemovedOffsetIsRestoredMovesNoOtherSiteUntilAFailover(boolean rewound) {
+        if (rewound) {
+            commitWithoutLeaderEpoch(north, 20);
+        }
         commitAndWait(north, 200);
         mesh.advanceSeconds(10);
         east.coordinator.commitOffset(GROUP, east.getPartition(ORIGIN), null);
@@ -112,26 +115,14 @@ class ConcurrentRewindTest extends CommitScenario {
         assertPositions(200, 200, 200);
 
         commitAndWait(east, 900);
-        mesh.advanceSeconds(10);
         east.leaveGroup(GROUP);
         mesh.advanceSeconds(10);
+        assertPositions(200, 900, 200);
+        assertThat(east.getProblemKinds()).contains("position_conflict");
 
-        assertPositions(900, 900, 900);
-    }
-
-    /** The member finds no offset and starts at {@code latest}, in a group that was never rewound. */
-    @Test
-    void memberThatStartsAtLatestAfterARemovalMovesNoOtherSite() {
-        commitAndWait(north, 200);
+        new SimulatedCommands(mesh, report -> {}).runFailover(east, GROUP, Duration.ofSeconds(10));
         mesh.advanceSeconds(10);
-        east.coordinator.commitOffset(GROUP, east.getPartition(ORIGIN), null);
-        east.joinGroup(GROUP, List.of(ORIGIN));
-        mesh.advanceSeconds(3);
-
-        commitAndWait(east, 900);
-
-        KnownBug.expectFailure(
-                "join-after-expiry-repeats-run", "[900L, 900L, 900L]", () -> assertPositions(200, 900, 200));
+        assertPositions(900, 900, 900);
     }
 
     private void translateRewindUnderAMemberAtEast() {

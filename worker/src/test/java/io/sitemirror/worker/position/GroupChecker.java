@@ -235,6 +235,11 @@ final class GroupChecker {
                     position <= maxPosition,
                     () -> describePosition(site, partition, position) + ", expected at most " + maxPosition);
             SimulatedConsumer consumer = group.findConsumer(site);
+            // Nothing shows whether a member that joined before the restoration has fetched it.
+            conflictPermitted |= !replacesOffset
+                    && expiryNanos.containsKey(log)
+                    && consumer != null
+                    && consumer.isSubscribedBefore(log.partition.topic(), Long.MAX_VALUE);
             if (consumer != null && consumer.isSubscribedBefore(log.partition.topic(), logOffset)) {
                 results.checkCondition(
                         Oracle.MEMBERS_KEEP_OFFSETS,

@@ -123,6 +123,25 @@ class GroupCommandTest extends CommitScenario {
     }
 
     @Test
+    void productionThatOutlastsATrialWithItsIdKeepsItsOffsetsAtAllSites() {
+        configureGroups("max-overlap: 20s");
+        north.joinGroup(GROUP, ORIGINS);
+        north.commitPosition(GROUP, "east", 50);
+        commitAndWait(north, 101);
+        east.commitPosition(GROUP, "east", 800);
+        runConsumer(east, ORIGIN, 900);
+
+        for (int offset = 102; offset <= 114; offset++) {
+            commitAndWait(north, offset);
+        }
+        north.leaveGroup(GROUP);
+        mesh.advanceSeconds(10);
+
+        assertPositions(114, 114, 114);
+        assertThat(mesh.sites).map(site -> site.fetchPosition(GROUP, "east")).containsOnly(50L);
+    }
+
+    @Test
     void mirroredGroupCannotBecomeARehearsal() {
         assertThatIOException()
                 .isThrownBy(() -> createClient(east).markRehearsal(GROUP))

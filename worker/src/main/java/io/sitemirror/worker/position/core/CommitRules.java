@@ -80,8 +80,9 @@ final class CommitRules {
                     pendingOffset);
         }
         // Counted, the commits of another replicator would later be reclassified as resets.
-        position.resetCount =
-                resemblesReset && !foreign ? Math.min(MAX_RESET_COUNT, position.resetCount + (repeated ? 0 : 1)) : 0;
+        position.resetCount = resemblesReset && !foreign
+                ? Math.min(MAX_RESET_COUNT, position.resetCount + (offset == position.offset ? 0 : 1))
+                : 0;
         if (commit.stateMissing()) {
             position.setFlag(Flag.PROVISIONAL, true);
         }
@@ -277,6 +278,20 @@ final class CommitRules {
         if (selection.decided() || followsOwner) {
             return createSupersedingVersion(update, position, timestampMs);
         }
+        if (kind == PendingCommit.Kind.ADVANCE
+                && position.hasFlag(Flag.RESTORED_UNDER_MEMBERS)
+                && position.hasFlag(Flag.REACHED)
+                && commit.offset() > position.offset
+                && !selection.isIndependent()) {
+            // The members may have found no offset, and started at the log end.
+            List<String> sites = selection.winners().stream()
+                    .map(Version::site)
+                    .filter(other -> !other.equals(site))
+                    .toList();
+            if (!sites.isEmpty()) {
+                return OverlapRules.declareConflict(update, position, sites, timestampMs);
+            }
+        }
         Lineage lineage = position.lineage;
         if (kind == PendingCommit.Kind.ADVANCE
                 && position.hasFlag(Flag.UNFETCHED)
@@ -365,6 +380,7 @@ final class CommitRules {
                 Flag.UNVERIFIED,
                 Flag.UNEXPLAINED_REWIND,
                 Flag.UNFETCHED,
+                Flag.RESTORED_UNDER_MEMBERS,
                 Flag.MOVE_ACCEPTED);
     }
 }

@@ -55,7 +55,7 @@ final class MemberRules {
                 // The recent commits were the members', not those of an assign() consumer.
                 position.lastCommitTimeMs = 0;
                 position.overlap = null;
-                position.clearFlags(Flag.UNFETCHED);
+                position.clearFlags(Flag.UNFETCHED, Flag.RESTORED_UNDER_MEMBERS);
             }
             // A successor cannot translate again under the new members, and would lose the clamped position.
             boolean urgent = subscribed && position.unclamped != null && position.hasTranslation();

@@ -6,11 +6,11 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Decides what a run means that overlaps another site's: an override of its rewind, or a conflict. */
+/** Decides what a run means that overlaps another site's: an override of its rewind or its further commits, or a conflict. */
 final class OverlapRules {
     private OverlapRules() {}
 
-    /** Returns the version of an advance that proves a conflict or overrides a rewind, otherwise null. */
+    /** Returns the version of an advance that proves a conflict or overrides another site, otherwise null. */
     static @Nullable Version checkOverlap(
             GroupUpdate update, Position position, Selection selection, GroupEvent.Committed commit) {
         Version rewind = findMissedRewind(position, selection);
@@ -30,19 +30,39 @@ final class OverlapRules {
         Overlap overlap = position.overlap == null ? Overlap.start(timeMs) : position.overlap.addLocalAdvance();
         List<String> independentSites = overlap.listIndependentSites(maxOverlapMs);
         boolean timedOut = timeMs - overlap.remoteChangeMs() >= maxOverlapMs;
+        boolean overtaken = timedOut && isOvertaken(update, position, selection);
         position.overlap = timedOut || !independentSites.isEmpty() ? null : overlap;
         if (!independentSites.isEmpty()) {
             return declareConflict(update, position, independentSites, commit.timestampMs());
         }
-        if (rewind == null || !timedOut) {
+        if (!overtaken && (rewind == null || !timedOut)) {
             return null;
         }
-        update.local.overriddenRewind = new LocalFacts.OverriddenRewind(position.partition, rewind.site(), timeMs);
-        update.changePositions(position.partition, idle -> {
-            overrideIdlePosition(update, idle, timeMs);
-            undoRewind(update, idle, rewind, timeMs);
-        });
+        update.changePositions(position.partition, idle -> overrideIdlePosition(update, idle, timeMs));
+        if (rewind != null) {
+            update.local.overriddenRewind = new LocalFacts.OverriddenRewind(position.partition, rewind.site(), timeMs);
+            update.changePositions(position.partition, idle -> undoRewind(update, idle, rewind, timeMs));
+        }
         return createOverridingVersion(update, position, commit.timestampMs());
+    }
+
+    /**
+     * Returns whether another site has committed further during this site's run. If this run outlasts that one, it was a trial
+     * and no move. A run that started on a clamped offset is behind because its copy is.
+     */
+    private static boolean isOvertaken(GroupUpdate update, Position position, Selection selection) {
+        Checkpoint own = position.findCheckpoint(update.site, position.lineage);
+        return own != null
+                && position.overlap != null
+                && position.hasOwnCommit()
+                && position.unclamped == null
+                && position.clampedEndOffset == 0
+                && position.listCheckpoints(selection.winners()).stream()
+                        .anyMatch(other -> !other.getSite().equals(update.site)
+                                && !other.version().isDeleted()
+                                && other.progress().position().leaderEpoch()
+                                        >= own.progress().position().leaderEpoch()
+                                && ImportRules.mayBeFurther(other.progress(), own.progress()));
     }
 
     private static @Nullable Version findMissedRewind(Position position, Selection selection) {
@@ -69,7 +89,7 @@ final class OverlapRules {
         }
     }
 
-    /** Extends an override to a position of the running group whose rewind arrived about as long ago. */
+    /** Extends an override to a position of the running group whose rewind or further commit arrived about as long ago. */
     private static void overrideIdlePosition(GroupUpdate update, Position position, long timeMs) {
         Selection selection = update.select(position);
         boolean running = update.isSubscribed(position)
@@ -77,7 +97,7 @@ final class OverlapRules {
         if (!position.hasOffset()
                 || !running
                 || selection.isIndependent()
-                || findMissedRewind(position, selection) == null) {
+                || (findMissedRewind(position, selection) == null && !isOvertaken(update, position, selection))) {
             return;
         }
         if (position.overlap == null) {

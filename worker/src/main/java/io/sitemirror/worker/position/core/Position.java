@@ -77,7 +77,9 @@ public final class Position {
         /** A consumer may have started since the last converted commit, and so at the log start. */
         RESTARTED,
         /** The translation that has the planned lineage lowers the offset. */
-        LOWERING_PLANNED
+        LOWERING_PLANNED,
+        /** As {@link #UNFETCHED}, for a translation that restored a removed offset. */
+        RESTORED_UNDER_MEMBERS
     }
 
     public final TopicPartition partition;

@@ -54,7 +54,8 @@ final class RemovalRules {
                 Flag.UNVERIFIED,
                 Flag.UNEXPLAINED_REWIND,
                 Flag.OVERWRITTEN,
-                Flag.UNFETCHED);
+                Flag.UNFETCHED,
+                Flag.RESTORED_UNDER_MEMBERS);
         position.lastCommitTimeMs = 0;
         position.resetCount = 0;
         position.earlierCommit = null;

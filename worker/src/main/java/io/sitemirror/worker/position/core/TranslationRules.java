@@ -29,6 +29,9 @@ final class TranslationRules {
         }
         position.setFlag(
                 Flag.UNFETCHED, subscribed && (position.state == State.ABSENT || position.hasFlag(Flag.UNFETCHED)));
+        position.setFlag(
+                Flag.RESTORED_UNDER_MEMBERS,
+                subscribed && (position.state == State.EXPIRED || position.state == State.DELETED));
         position.setFlag(Flag.USED, position.hasFlag(Flag.USED) && !changed);
         position.setFlag(Flag.PROVISIONAL, position.hasFlag(Flag.PROVISIONAL) || translated.stateMissing());
         position.clearFlags(
