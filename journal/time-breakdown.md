@@ -60,4 +60,5 @@ With eight workers, the 90% are the last one.
 Undisturbed, a worker took 1.0 to 1.4 cores for 9,000 records and 9,000 positions per second. With half the records, its source and sink threads took the same CPU time, so the cost is per request.
 
 The transactional producers reached only 54% and 67% of their rate, and their writes took up to 28 s. Each transaction covers all 40 brokers, and so waits for the slowest one's marker. Meanwhile the brokers rejected
-the next transaction's first batch, and the four behind it as out of order. Harbor's producer was as slow during the cut, when its workers copied and committed nothing. The load now has one request in flight if it is transactional.
+the next transaction's first batch, and the four behind it as out of order. Harbor's producer was as slow during the cut, when its workers copied and committed nothing.
+Wrong guess: that those rejections were the limit. With one request in flight, in the second run, the producers reached 54% and 44%, so the load is as before.

@@ -99,10 +99,8 @@ final class SiteProducer implements ClientTask {
                 context.options.hasHotPartition() || partitions.size() <= 100 ? 256 << 10 : 64 << 10);
         properties.put(ProducerConfig.BUFFER_MEMORY_CONFIG, 256L << 20);
         properties.put(ProducerConfig.MAX_REQUEST_SIZE_CONFIG, 8 << 20);
-        if (context.options.hasExpiringProducers() || transactional) {
+        if (context.options.hasExpiringProducers()) {
             // A broker that has forgotten the producer would accept a batch before the retry of its predecessor.
-            // While the markers of the last transaction are late, each further batch in flight is rejected as out of
-            // order.
             properties.put(ProducerConfig.MAX_IN_FLIGHT_REQUESTS_PER_CONNECTION, 1);
         }
         if (transactional) {
