@@ -29,7 +29,7 @@ public final class CopyCodec {
         CopyOptions options = subscribe.getCopy();
         return new CopyRequest(
                 decodePosition(topicId, subscribe.getPosition()),
-                decodeTarget(options),
+                decodeTarget(topicId, options),
                 decodeOrigin(topicId, options),
                 options.getAcceptsCompaction(),
                 options.getAcceptsGap(),
@@ -110,7 +110,8 @@ public final class CopyCodec {
                 .build();
     }
 
-    private static TargetCopy decodeTarget(CopyOptions options) throws ProtocolException {
+    private static TargetCopy decodeTarget(Uuid topicId, CopyOptions options) throws ProtocolException {
+        PayloadReader.checkRange("declined record count", options.getDeclinedRecordsCount(), MAX_SEGMENT_COUNT);
         PayloadReader.checkRange("segment count", options.getSegmentEndsCount(), MAX_SEGMENT_COUNT);
         List<HistoryPosition> ends = new ArrayList<>();
         for (CopyOptions.Point end : options.getSegmentEndsList()) {
@@ -127,11 +128,15 @@ public final class CopyCodec {
                 options.getEndsWithLoss(),
                 options.getStartsAtEarliest(),
                 options.getMinLeaderEpoch(),
-                decodeHistory(options.getHistory()));
+                decodeHistory(options.getHistory()),
+                options.getDeclinedRecordsList().stream()
+                        .map(record -> RecordFingerprint.fromProto(topicId, record))
+                        .toList());
     }
 
     private static void encodeTarget(TargetCopy target, CopyOptions.Builder options) {
         target.segmentEnds().forEach(end -> options.addSegmentEnds(encodePoint(end)));
+        target.declinedRecords().forEach(record -> options.addDeclinedRecords(record.toProto()));
         options.setSegmentStartOffset(target.segmentStartOffset())
                 .setSegmentHasRecord(target.segmentHasRecord())
                 .setEndsWithLoss(target.endsWithLoss())

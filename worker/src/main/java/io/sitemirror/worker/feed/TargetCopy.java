@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param endsWithLoss whether the copy has passed deleted offsets since that record
  * @param startsAtEarliest whether a copy without a record must get all records
  * @param minLeaderEpoch an earlier segment may hold records with a lower leader epoch after the copy's position
+ * @param declinedRecords the first record of each restart whose stream had only records that the copy holds
  */
 public record TargetCopy(
         List<HistoryPosition> segmentEnds,
@@ -28,11 +29,21 @@ public record TargetCopy(
         boolean endsWithLoss,
         boolean startsAtEarliest,
         int minLeaderEpoch,
-        OriginHistory history) {
+        OriginHistory history,
+        List<RecordFingerprint> declinedRecords) {
     /** Describes a copy whose stream has not started. */
     public static TargetCopy createEmpty(boolean startsAtEarliest) {
         return new TargetCopy(
-                List.of(), 0, null, HistoryEntry.NO_ID, false, false, startsAtEarliest, -1, OriginHistory.EMPTY);
+                List.of(),
+                0,
+                null,
+                HistoryEntry.NO_ID,
+                false,
+                false,
+                startsAtEarliest,
+                -1,
+                OriginHistory.EMPTY,
+                List.of());
     }
 
     public boolean hasTopic(Uuid topicId) {

@@ -25,7 +25,8 @@ final class CopyRequests {
     }
 
     /** Describes a copy whose stream has started, or returns null if its map does not show what it holds. */
-    static @Nullable TargetCopy describeCopy(OffsetMap map, OriginHistory history, boolean startsAtEarliest) {
+    static @Nullable TargetCopy describeCopy(
+            OffsetMap map, OriginHistory history, boolean startsAtEarliest, List<RecordFingerprint> declinedRecords) {
         int lastIndex = map.segments().size() - 1;
         OffsetRange lastRange = map.getLastRange();
         int recordIndex = lastRange == null ? -1 : map.findSegmentIndex(lastRange.copyOffset());
@@ -57,7 +58,8 @@ final class CopyRequests {
                 map.progress().endsWithLoss(),
                 startsAtEarliest,
                 findMinLeaderEpoch(map),
-                history);
+                history,
+                declinedRecords);
     }
 
     /** The origin may have rejected the start of a segment that is empty, so that has no ID. */

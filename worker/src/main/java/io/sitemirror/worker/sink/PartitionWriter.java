@@ -309,6 +309,10 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
             attachTo(requireNonNull(session));
         } else if (openCopy != null) {
             upstreams.runMaintenance(nowNanos);
+            if (state == State.SEARCHING && upstreams.isOriginDark()) {
+                // The search may need the origin, which reports the divergence again when it returns.
+                queue.clear();
+            }
             context.copies().publishState(partition);
             openCopy.log().runMaintenance(nowNanos);
             if (backoffMs > 0 && state == State.IDLE && queue.getCaughtUpNanos() > failureNanos) {

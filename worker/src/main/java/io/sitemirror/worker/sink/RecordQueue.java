@@ -1,6 +1,5 @@
 package io.sitemirror.worker.sink;
 
-import io.sitemirror.client.OriginHeader;
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.config.StartPosition;
@@ -17,7 +16,6 @@ import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.worker.history.HistoryEntry;
 import io.sitemirror.worker.history.OriginHistory;
 import io.sitemirror.worker.offsetsync.PartitionRecorder;
-import io.sitemirror.worker.offsetsync.map.OffsetMap;
 import io.sitemirror.worker.sink.divergence.Divergence;
 import io.sitemirror.worker.sink.divergence.DivergenceResolver;
 import io.sitemirror.worker.sink.divergence.HeldRecordScan;
@@ -77,6 +75,7 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
     private final Runnable onEntry;
     private final long takeoverNanos;
     private final CaughtUpClock clock;
+    private final HeldRecordFilter heldRecords = new HeldRecordFilter();
     private final OriginEndEstimate originEnd = new OriginEndEstimate();
     private @Nullable FeedSubscription subscription;
     private @Nullable Uuid subscribedTopicId;
@@ -94,12 +93,6 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
 
     /** Whether the subscription and the entries are a peer's. */
     private boolean servedByPeer;
-
-    /** Whether an earlier segment of the copy may hold the next record. */
-    private boolean mayHoldNextRecord = true;
-
-    /** The last record that was dropped for that reason. {@link #position} moves there when no further one is expected. */
-    private @Nullable RecordFingerprint lastHeldRecord;
 
     private boolean originStalled;
     private boolean allOffsetsExpected;
@@ -308,15 +301,18 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
      */
     void continueFromPeer(FeedSubscription peerSubscription, Uuid topicId, CopyStart start) {
         clear();
-        lastHeldRecord = null;
         subscription = peerSubscription;
         subscribedTopicId = topicId;
         servedByPeer = true;
         receivedPosition = position;
         clock.onSubscribed(peerSubscription);
         OriginPosition restart = start.restart();
-        if (restart != null && position != null && restart.topicId().equals(position.topicId())) {
-            resolveDivergence(restart, null, restart.offset(), position.offset());
+        boolean diverges =
+                restart != null && position != null && restart.topicId().equals(position.topicId());
+        heldRecords.startPeerStream(diverges ? restart : null);
+        if (restart != null && diverges) {
+            receivedPosition = restart;
+            originEnd.restartAt(restart.offset());
         } else if (restart != null) {
             onStart(restart);
         }
@@ -335,6 +331,10 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
         }
     }
 
+    HeldRecordFilter getHeldRecords() {
+        return heldRecords;
+    }
+
     OriginHistory getKnownHistory() {
         return histories.getHistory();
     }
@@ -348,6 +348,7 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
     boolean isAcceptedByOrigin(long nowNanos) {
         return subscription != null
                 && !servedByPeer
+                && (position == null || position.topicId().equals(subscribedTopicId))
                 && (histories.hasReceivedBlock() || hasReceivedAllWithin(MAX_CURRENT_AGE_NANOS, nowNanos));
     }
 
@@ -401,7 +402,8 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
     void clear() {
         retainRecords(0);
         headRecordIndex = 0;
-        mayHoldNextRecord = true;
+        heldRecords.setChecksNextRecord(true);
+        heldRecords.discardRestart(false);
     }
 
     /** Ends the subscription and drops the entries that follow the first {@code recordCount} records. */
@@ -426,8 +428,7 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
             return false;
         }
         clear();
-        lastHeldRecord = null;
-        mayHoldNextRecord = true;
+        heldRecords.clear();
         position = resumePosition;
         lastCopiedRecord = position == null ? null : RecordFingerprint.selectForPosition(position, lastRecord);
         return true;
@@ -442,10 +443,7 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
             if (needsHeldRecordScan(recorder)) {
                 return false;
             }
-            if (lastHeldRecord != null
-                    && entry instanceof Records held
-                    && headRecordIndex == held.block().records().size()
-                    && held.block().nextPosition().offset() < held.block().endOffset()) {
+            if (mayPrecedeHeldRecords(entry)) {
                 removeHead();
                 continue;
             }
@@ -487,7 +485,7 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
                 }
                 position = start;
                 lastCopiedRecord = discontinuity.lastRecord();
-                mayHoldNextRecord = true;
+                heldRecords.setChecksNextRecord(true);
                 if (discontinuity.recordsLost()) {
                     recorder.recordLoss(position);
                 } else {
@@ -498,6 +496,7 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
             removeHead();
         }
         if (subscription == null) {
+            heldRecords.discardRestart(true);
             passHeldRecords(recorder);
         }
         return false;
@@ -505,46 +504,70 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
 
     /** Returns whether the queue starts with records that an earlier segment of the copy may hold. */
     boolean needsHeldRecordScan(PartitionRecorder recorder) {
-        if (!mayHoldNextRecord
-                || !(entries.peek() instanceof Records head)
-                || headRecordIndex == head.block().records().size()) {
-            return false;
-        }
-        PackedRecords records = head.block().records();
-        OriginHeader next = new OriginHeader(
-                head.block().nextPosition().topicId(),
-                records.getLeaderEpoch(headRecordIndex),
-                records.getOffset(headRecordIndex));
-        return recorder.getMap() instanceof OffsetMap map
-                && !HeldRecordScan.findSegments(map, next).isEmpty();
+        return entries.peek() instanceof Records head
+                && !heldRecords
+                        .findSegments(recorder, head.block(), headRecordIndex)
+                        .isEmpty();
     }
 
     /** Returns a scan that drops the held records of the first block, and then runs {@code onFinished}. */
     HeldRecordScan createHeldRecordScan(SearchScope scope, Runnable onFinished) {
         Records head = (Records) entries.element();
-        Uuid topicId = head.block().nextPosition().topicId();
-        PackedRecords records = head.block().records();
-        return new HeldRecordScan(scope, topicId, records, headRecordIndex, heldEndIndex -> {
+        List<Integer> segmentIndexes = heldRecords.findSegments(scope.recorder(), head.block(), headRecordIndex);
+        return new HeldRecordScan(scope, segmentIndexes, head.block(), headRecordIndex, heldEndIndex -> {
             if (head.equals(entries.peek())) {
-                if (heldEndIndex > headRecordIndex) {
-                    lastHeldRecord = RecordFingerprint.of(topicId, records.get(heldEndIndex - 1));
-                }
+                heldRecords.addRecords(head.block(), headRecordIndex, heldEndIndex);
                 headRecordIndex = heldEndIndex;
-                mayHoldNextRecord = heldEndIndex == records.size();
             }
             onFinished.run();
         });
     }
 
-    /** One segment follows all dropped records, because the map has a limited number of segments. */
+    /** Returns whether {@code entry} has no record, and takes effect only in {@link #passHeldRecords}. */
+    private boolean mayPrecedeHeldRecords(Entry entry) {
+        HeldRecordFilter.Restart restart = heldRecords.getRestart();
+        if (entry instanceof Records records) {
+            RecordBlock block = records.block();
+            return headRecordIndex == block.records().size()
+                    && (restart != null
+                            || (heldRecords.getLastRecord() != null
+                                    && block.nextPosition().offset() < block.endOffset()));
+        }
+        if (restart != null && entry instanceof StreamHistoryId id) {
+            heldRecords.setRestart(new HeldRecordFilter.Restart(restart.position(), id.historyId(), restart.lossEnd()));
+        } else if (restart != null && entry instanceof Discontinuity loss) {
+            heldRecords.setRestart(
+                    new HeldRecordFilter.Restart(restart.position(), restart.historyId(), loss.position()));
+        }
+        return restart != null;
+    }
+
+    /** Starts a segment after the held records, or at a peer's restart. */
     private void passHeldRecords(PartitionRecorder recorder) {
-        if (lastHeldRecord != null) {
-            long historyId = recorder.getHistoryId();
-            lastCopiedRecord = lastHeldRecord;
-            lastHeldRecord = null;
-            position = lastCopiedRecord.coordinates().getNextPosition();
-            recorder.recordStart(position);
-            recorder.recordHistoryId(historyId);
+        HeldRecordFilter.Restart restart = heldRecords.getRestart();
+        RecordFingerprint lastHeld = heldRecords.getLastRecord();
+        if (restart == null && lastHeld == null) {
+            return;
+        }
+        heldRecords.clear();
+        OriginPosition previous = Objects.requireNonNull(position);
+        OriginPosition start = lastHeld == null
+                ? Objects.requireNonNull(restart).position()
+                : lastHeld.coordinates().getNextPosition();
+        long historyId = restart == null ? recorder.getHistoryId() : restart.historyId();
+        if (restart != null && start.offset() < previous.offset()) {
+            problems.reportDivergence(start.offset(), previous.offset());
+        }
+        position = start;
+        lastCopiedRecord = lastHeld == null ? RecordFingerprint.createUnknownBefore(start) : lastHeld;
+        recorder.recordStart(start);
+        histories.applyStreamId(historyId, start, recorder);
+        OriginPosition lossEnd = restart == null || lastHeld != null ? null : restart.lossEnd();
+        if (lossEnd != null) {
+            problems.reportOffsetsDeleted(start.offset(), lossEnd.offset());
+            position = lossEnd;
+            lastCopiedRecord = null;
+            recorder.recordLoss(lossEnd);
         }
     }
 
@@ -576,7 +599,7 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
     /** Records and removes {@code recordCount} leading records, which the copy holds from {@code baseOffset} on, and returns the last. */
     RecordFingerprint acknowledgeRecords(
             int recordCount, long baseOffset, PartitionRecorder recorder, FlowCounters counters) {
-        mayHoldNextRecord = false;
+        heldRecords.setChecksNextRecord(false);
         int acknowledgedCount = 0;
         while (acknowledgedCount < recordCount) {
             RecordBlock block = ((Records) entries.element()).block();

@@ -137,6 +137,12 @@ final class UpstreamSelector implements PeerSearch.Listener {
         return answered || !settings.get().isEnabledForPeers() ? null : findLastConnectedPeer();
     }
 
+    /** Returns whether the origin is unreachable, while a peer is connected. */
+    boolean isOriginDark() {
+        String peer = findLastConnectedPeer();
+        return peer != null && context.peers().isUnreachable(queue.getOrigin().site(), peer);
+    }
+
     /** Ends the search. A stream that it has found belongs to the queue. */
     void reset() {
         tailUnchecked |= search != null;
@@ -310,6 +316,7 @@ final class UpstreamSelector implements PeerSearch.Listener {
     public @Nullable CopyListener onFound(PeerSearch.Query query, CopySubscription subscription, CopyStart start) {
         boolean current = Objects.equals(searchPosition, queue.getCopiedPosition())
                 && (heldGap != null || (queue.isEmpty() && queue.getUnresolvedDivergence() == null));
+        Gap gap = heldGap;
         search = null;
         heldGap = null;
         if (!current) {
@@ -318,7 +325,7 @@ final class UpstreamSelector implements PeerSearch.Listener {
         stream = subscription;
         longerCopySite = query.request().follow() ? null : query.peer();
         queue.continueFromPeer(subscription, settings.get().topic().origin().topicId(), start);
-        return new PeerStream(query.peer(), start.lossEnd());
+        return new PeerStream(query.peer(), gap, start.lossEnd());
     }
 
     @Override
@@ -427,7 +434,11 @@ final class UpstreamSelector implements PeerSearch.Listener {
         } else if (!map.segments().isEmpty() && map.progress().originEnd().offset() == position.offset()) {
             // The queue's position can have an earlier leader epoch than the map's, if the origin has forgotten the
             // latter.
-            target = CopyRequests.describeCopy(map, queue.getKnownHistory(), startsAtEarliest);
+            target = CopyRequests.describeCopy(
+                    map,
+                    queue.getKnownHistory(),
+                    startsAtEarliest,
+                    queue.getHeldRecords().getDeclinedRecords());
         }
         if (target == null
                 || (target.lastRecord() == null
@@ -474,6 +485,7 @@ final class UpstreamSelector implements PeerSearch.Listener {
     }
 
     private void finishSearch() {
+        queue.getHeldRecords().clearDeclinedRecords();
         if (heldGap != null) {
             passedGap = heldGap;
         } else {
@@ -502,13 +514,15 @@ final class UpstreamSelector implements PeerSearch.Listener {
     /** Passes a peer's stream to the queue. */
     private final class PeerStream implements CopyListener {
         private final String peer;
+        private final @Nullable Gap gap;
 
         /** The first history event applies it, so that the loss is recorded in the peer's history. */
         private @Nullable OriginPosition lossEnd;
 
         private boolean hasBlocks;
 
-        PeerStream(String peer, @Nullable OriginPosition lossEnd) {
+        PeerStream(String peer, @Nullable Gap gap, @Nullable OriginPosition lossEnd) {
+            this.gap = gap;
             this.peer = peer;
             this.lossEnd = lossEnd;
         }
@@ -540,10 +554,13 @@ final class UpstreamSelector implements PeerSearch.Listener {
             answered |= end != End.INTERRUPTED;
             if (end != End.INTERRUPTED) {
                 longerCopySite = end == End.UNSERVED_RECORDS ? peer : null;
+                queue.getHeldRecords().completePeerStream();
             }
             if (hasBlocks || end == End.INTERRUPTED) {
                 retryImmediately();
             } else {
+                // The same question would get the same empty stream.
+                passedGap = gap == null ? passedGap : gap;
                 delayNextSearch();
             }
             queue.unsubscribe();

@@ -1,5 +1,7 @@
 package io.sitemirror.worker.source;
 
+import static java.util.Objects.requireNonNull;
+
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.feed.CopyListener.End;
 import io.sitemirror.worker.feed.CopyRequest;
@@ -70,14 +72,17 @@ final class CopyAudit implements CopySearch {
         return null;
     }
 
-    /** The target can still get a tail that continues its last record. */
+    /** The target can still get a tail that continues its last record, or is later. */
     @Override
     public CopyMatcher.@Nullable Answer judgeFinding(CopyMatcher.Probe probe, CopyScan.Finding finding) {
         int index = probe.index();
         HistoryPosition targetEnd = request.target().getLastRecordEnd();
         if (finding.next() != null) {
             boolean passed = targetEnd != null
-                    && (isLast(index) ? lineage.isLost(index) : !lineage.hasPosition(index, targetEnd));
+                    && !lineage.hasPosition(index, targetEnd)
+                    && (!isLast(index) || lineage.isLost(index))
+                    && finding.next().timestamp()
+                            <= requireNonNull(request.target().lastRecord()).timestamp();
             result = passed ? End.NEXT_RECORDS : End.UNSERVED_RECORDS;
         }
         return null;
@@ -106,7 +111,18 @@ final class CopyAudit implements CopySearch {
                         && held.topicId().equals(end.topicId())
                         && held.leaderEpoch() == end.leaderEpoch())
                 .mapToLong(HistoryPosition::offset)
-                .reduce(lineage.findPassedEnd(index), Math::max);
+                .reduce(Math.max(lineage.findPassedEnd(index), findHeldChildStart(index)), Math::max);
+    }
+
+    /** A tail that has returned to the origin has another ID there, but a later segment continues it. */
+    private long findHeldChildStart(int index) {
+        return IntStream.range(index + 1, map.segments().size())
+                .filter(child -> lineage.findParent(child) == index)
+                .mapToLong(child -> Math.min(
+                        lineage.findPassedEnd(child),
+                        map.segments().get(child).start().offset()))
+                .max()
+                .orElse(-1);
     }
 
     /** Returns the position after the segment's last record, its end if the ranges do not show that, or null if it is empty. */

@@ -68,6 +68,15 @@ final class CopyLineage {
 
     /** Returns the offset up to which the target has passed the segment's history, or {@link OriginHistory#UNKNOWN_OFFSET}. */
     long findPassedEnd(int index) {
+        return findPassedEnd(index, false);
+    }
+
+    /** Like {@link #findPassedEnd}, but takes two IDs of one leader epoch's start for two histories, so it can be too low. */
+    long findProvenEnd(int index) {
+        return findPassedEnd(index, true);
+    }
+
+    private long findPassedEnd(int index, boolean separatesEqualStarts) {
         List<HistoryPosition> ends = target.segmentEnds();
         // The origin may not have confirmed the position of a segment without records.
         return Stream.concat(
@@ -75,9 +84,30 @@ final class CopyLineage {
                         ends
                                 .subList(0, target.segmentHasRecord() ? ends.size() : Math.max(0, ends.size() - 1))
                                 .stream())
-                .mapToLong(end -> findCommonEnd(index, end))
+                .mapToLong(end -> findCommonEnd(index, end, separatesEqualStarts))
                 .max()
                 .orElse(UNKNOWN_OFFSET);
+    }
+
+    /** Returns the latest earlier segment that has the entry before the segment's start, or -1. */
+    int findParent(int index) {
+        OriginPosition start = map.segments().get(index).start();
+        for (int parent = index - 1; parent >= 0; parent--) {
+            OriginPosition parentStart = map.segments().get(parent).start();
+            OriginPosition parentEnd = map.getSegmentEnd(parent);
+            int chainEpoch = findPosition(parent, start.offset()).leaderEpoch();
+            boolean fitsEpochs = (chainEpoch >= 0 && identifyEnd(parent).historyId() != NO_ID)
+                    ? chainEpoch == start.leaderEpoch()
+                    : parentStart.leaderEpoch() <= start.leaderEpoch()
+                            && (start.leaderEpoch() <= parentEnd.leaderEpoch() || parentEnd.leaderEpoch() < 0);
+            if (parentStart.topicId().equals(start.topicId())
+                    && parentStart.offset() < start.offset()
+                    && start.offset() <= parentEnd.offset()
+                    && (fitsEpochs || start.leaderEpoch() < 0)) {
+                return parent;
+            }
+        }
+        return -1;
     }
 
     OriginPosition findPosition(int index, long offset) {
@@ -91,13 +121,17 @@ final class CopyLineage {
                 && target.history().findEntry(identifyEnd(index).historyId()) != null;
     }
 
-    /** Returns whether the origin's chain, as the target knows it, has the segment's end. */
+    /** Returns whether the segment ends on the origin's chain, in another entry than the target's last record. */
     boolean isCurrent(int index) {
+        return isOnChain(index) && identifyEnd(index).historyId() != target.lastRecordHistoryId();
+    }
+
+    /** Returns whether the origin's chain, as the target knows it, has the segment's end. */
+    boolean isOnChain(int index) {
         HistoryPosition end = identifyEnd(index);
         return end.historyId() != NO_ID
                 && !isOffChain(index)
-                && end.toOriginPosition().equals(target.history().findRetainedEnd(end))
-                && end.historyId() != target.lastRecordHistoryId();
+                && end.toOriginPosition().equals(target.history().findRetainedEnd(end));
     }
 
     /** Returns whether the segment's IDs may name records that the origin's chain has under other IDs. */

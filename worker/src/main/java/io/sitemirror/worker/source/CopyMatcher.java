@@ -18,6 +18,7 @@ import io.sitemirror.worker.source.CopyScan.Finding;
 import io.sitemirror.worker.source.CopyScan.Hole;
 import io.sitemirror.worker.source.CopyScan.Match;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.BiPredicate;
@@ -42,11 +43,19 @@ final class CopyMatcher implements CopySearch {
         /** It lacks them, but only the first record's timestamp shows whether they follow its last one. */
         RECORDS_IF_LATER,
         /** Which record is the first one that was written after the target's last? */
-        LATER_RECORD
+        LATER_RECORD,
+        /** The segment ends in a lost tail that parts from the target's records before their end. */
+        TAIL,
+        /** The same, if a timestamp shows that the tail is later than the target's last record. */
+        TAIL_IF_LATER
     }
 
     /** Asks for the records around {@code position} in the segment {@code index}. */
     record Probe(Purpose purpose, int index, OriginPosition position) {
+        boolean skipsEarlierRecords() {
+            return purpose == Purpose.LATER_RECORD || purpose == Purpose.TAIL_IF_LATER;
+        }
+
         boolean comparesLastRecord() {
             return purpose == Purpose.ANCHOR || purpose == Purpose.ASSUMED_ANCHOR;
         }
@@ -56,6 +65,11 @@ final class CopyMatcher implements CopySearch {
     record Answer(CopyStart start, BiPredicate<Hole, Long> holePolicy) {}
 
     private final Deque<Probe> probes = new ArrayDeque<>();
+
+    private final BitSet offeredParents = new BitSet();
+
+    /** The segments whose records the target has found in its copy. */
+    private final BitSet declinedSegments = new BitSet();
 
     private final OffsetMap map;
     private final CopyLineage lineage;
@@ -77,6 +91,9 @@ final class CopyMatcher implements CopySearch {
 
     private boolean hasUnservedRecords;
     private int anchorIndex = -1;
+
+    /** The segments below this index have been examined for a lost tail. */
+    private int nextTailIndex;
 
     CopyMatcher(CopyStates.State state, boolean compacted, CopyRequest request) {
         map = state.map();
@@ -104,6 +121,9 @@ final class CopyMatcher implements CopySearch {
             unanchored = false;
             addUnanchoredProbes();
         }
+        if (probes.isEmpty()) {
+            addTailProbes(map.segments().size());
+        }
         return probes.poll();
     }
 
@@ -115,6 +135,7 @@ final class CopyMatcher implements CopySearch {
     @Override
     public void refuse() {
         finish();
+        nextTailIndex = map.segments().size();
         hasUnservedRecords = true;
     }
 
@@ -127,6 +148,21 @@ final class CopyMatcher implements CopySearch {
                 probes.addFirst(new Probe(Purpose.RECORDS, probe.index(), start));
             }
             return null;
+        }
+        if (probe.purpose() == Purpose.TAIL_IF_LATER) {
+            if (finding.next() != null) {
+                probes.addFirst(new Probe(Purpose.TAIL, probe.index(), probe.position()));
+            }
+            return null;
+        }
+        if (!probe.comparesLastRecord()
+                && finding.next() != null
+                && target.declinedRecords().contains(finding.next())) {
+            declinedSegments.set(probe.index());
+            return null;
+        }
+        if (probe.purpose() == Purpose.TAIL) {
+            return judgeTail(probe, finding);
         }
         return probe.comparesLastRecord() ? judgeAnchor(probe, finding) : judgeRecords(probe, finding);
     }
@@ -176,7 +212,7 @@ final class CopyMatcher implements CopySearch {
                     ? createProbe(Purpose.RECORDS_IF_LATER, index, getStart(index))
                     : null;
         }
-        long passedEnd = lineage.findPassedEnd(index);
+        long passedEnd = Math.max(lineage.findPassedEnd(index), findProvenEnd(index));
         HistoryPosition recordEnd = requireNonNull(target.getLastRecordEnd());
         if (!lineage.isComparable(index, recordEnd)) {
             if (!target.segmentHasRecord()
@@ -207,6 +243,78 @@ final class CopyMatcher implements CopySearch {
         }
         return createProbe(
                 follows ? Purpose.RECORDS : Purpose.RECORDS_IF_LATER, index, lineage.findPosition(index, passedEnd));
+    }
+
+    /** Adds probes for the lost tails below {@code endIndex} that the target lacks. A returned tail breaks the order of the IDs. */
+    private void addTailProbes(int endIndex) {
+        for (; nextTailIndex < endIndex && target.lastRecord() != null; nextTailIndex++) {
+            int index = nextTailIndex;
+            int order = index == anchorIndex ? 1 : lineage.compareWithLastRecord(index);
+            boolean unsent = isLostTail(index) || (origin.verdict() == Verdict.NONE && origin.start() == null);
+            long provenEnd = unsent && hasTopic(index, position.topicId()) ? findProvenEnd(index) : -1;
+            if (provenEnd >= 0 && provenEnd < map.getSegmentEnd(index).offset()) {
+                probes.add(new Probe(
+                        order > 0 ? Purpose.TAIL : Purpose.TAIL_IF_LATER,
+                        index,
+                        provenEnd == getStart(index).offset()
+                                ? getStart(index)
+                                : lineage.findPosition(index, provenEnd)));
+            }
+        }
+    }
+
+    private boolean isLostTail(int index) {
+        return !lineage.isOnChain(index)
+                && (!isLast(index) || (!servedByOrigin && (lineage.isLost(index) || isTopicGone())));
+    }
+
+    /**
+     * Returns an offset in the segment up to which the target certainly has its history, or -1. The target drops the later
+     * records that it holds.
+     */
+    private long findProvenEnd(int index) {
+        OriginPosition start = getStart(index);
+        long end = Math.max(
+                declinedSegments.get(index) ? map.getSegmentEnd(index).offset() : lineage.findProvenEnd(index),
+                index == anchorIndex ? requireNonNull(target.getLastRecordEnd()).offset() : -1);
+        if (end >= start.offset()) {
+            return end;
+        }
+        int parent = lineage.findParent(index);
+        if (parent >= 0) {
+            return findProvenEnd(parent) >= start.offset() ? start.offset() : -1;
+        }
+        return start.offset() == 0 && !isFirstOfTopic(index) ? 0 : -1;
+    }
+
+    private @Nullable Answer judgeTail(Probe probe, Finding finding) {
+        int index = probe.index();
+        RecordFingerprint next = finding.next();
+        OriginState.Successor successor = origin.successor();
+        // A tail that is later than the origin's next record has its turn at a later gap.
+        if (next == null
+                || (target.segmentHasRecord() && continuesPosition(probe.position(), next))
+                || (request.inquiry() != null && !isLostTail(index))
+                || (successor != null
+                        && (next.equals(successor.record())
+                                || (next.coordinates().leaderEpoch() >= successor.leaderEpoch()
+                                        && !lineage.isReplacedBy(index, successor))))) {
+            return null;
+        }
+        boolean lost = isLostTail(index);
+        boolean ambiguous = lineage.mayHaveSecondIds(index);
+        return createAnswer(
+                probe.position(),
+                next,
+                finding.hole(),
+                (kind, endOffset) -> mayPassHole(index, kind, endOffset) || (lost && !(ambiguous && isLoss(kind))));
+    }
+
+    private boolean mayPassHole(int index, Hole hole, long endOffset) {
+        return hole == Hole.NONE
+                || hole == Hole.DELETED_AT_ORIGIN
+                || (hole == Hole.COMPACTED && request.acceptsCompaction())
+                || originLacks(getStart(index).topicId(), endOffset);
     }
 
     /** Timestamps are the last evidence of an order. They count only if the origin cannot give a better one. */
@@ -271,6 +379,17 @@ final class CopyMatcher implements CopySearch {
                             || isReplacedBefore(index, recordEnd.offset()))) {
                 probes.addLast(new Probe(Purpose.ASSUMED_ANCHOR, index, probe.position()));
             }
+            return null;
+        }
+        List<Probe> remaining = List.copyOf(probes);
+        probes.clear();
+        addTailProbes(index);
+        boolean tailsPrecede = !probes.isEmpty();
+        if (tailsPrecede) {
+            probes.add(probe);
+        }
+        probes.addAll(remaining);
+        if (tailsPrecede) {
             return null;
         }
         List<Probe> laterAnchors = probes.stream()
@@ -418,11 +537,7 @@ final class CopyMatcher implements CopySearch {
         boolean lost = isReplacedBefore(index, from.offset())
                 || ((diverged || (next != null && successor != null))
                         && !(isLoss(hole) && lineage.mayHaveSecondIds(index)));
-        BiPredicate<Hole, Long> mayPass = (kind, endOffset) -> kind == Hole.NONE
-                || kind == Hole.DELETED_AT_ORIGIN
-                || (kind == Hole.COMPACTED && request.acceptsCompaction())
-                || lost
-                || originLacks(end.topicId(), endOffset);
+        BiPredicate<Hole, Long> mayPass = (kind, endOffset) -> lost || mayPassHole(index, kind, endOffset);
         if (next != null
                 && request.inquiry() != null
                 && !holdsLostRecords(index, nextOffset, diverged || successor != null)) {
@@ -433,6 +548,17 @@ final class CopyMatcher implements CopySearch {
                 refuse();
             } else if (continues && !isLoss(hole)) {
                 passedOffset = Math.max(passedOffset, end.offset());
+            }
+            return null;
+        }
+        int parent = continues || !start.equals(getStart(index)) ? -1 : findLackedParent(index);
+        if (parent >= 0) {
+            long provenEnd = findProvenEnd(parent);
+            refuse();
+            if (provenEnd >= 0 && provenEnd < start.offset() && !offeredParents.get(parent)) {
+                offeredParents.set(parent);
+                probes.add(new Probe(Purpose.TAIL, parent, lineage.findPosition(parent, provenEnd)));
+                probes.add(new Probe(Purpose.RECORDS, index, start));
             }
             return null;
         }
@@ -450,12 +576,38 @@ final class CopyMatcher implements CopySearch {
         return createAnswer(continues ? null : start, next, hole, mayPass);
     }
 
+    /** Returns the segment with the returned tail that the segment {@code index} continues if the target lacks that, or -1. */
+    private int findLackedParent(int index) {
+        OriginPosition start = getStart(index);
+        int parent = lineage.findParent(index);
+        if (parent < 0
+                || anchorIndex < 0
+                || declinedSegments.get(parent)
+                || lineage.findProvenEnd(index) >= start.offset()) {
+            return -1;
+        }
+        // A returned tail continues at its end. Leader epochs do not identify the parent of another start.
+        OriginPosition previousEnd = map.getSegmentEnd(index - 1);
+        boolean partsFromPrevious = start.offset() <= previousEnd.offset()
+                && (start.leaderEpoch() <= previousEnd.leaderEpoch() || previousEnd.leaderEpoch() < 0);
+        if ((partsFromPrevious || map.getSegmentEnd(parent).leaderEpoch() == start.leaderEpoch())
+                && (parent >= anchorIndex || findProvenEnd(index) >= 0)) {
+            return -1;
+        }
+        OriginPosition anchorStart = getStart(anchorIndex);
+        boolean precedesAnchor = start.offset() <= anchorStart.offset()
+                && (start.leaderEpoch() <= anchorStart.leaderEpoch() || anchorStart.leaderEpoch() < 0);
+        boolean heldByEpochs = target.segmentEnds().stream()
+                .anyMatch(end -> end.topicId().equals(start.topicId())
+                        && end.leaderEpoch() == start.leaderEpoch()
+                        && end.offset() >= start.offset()
+                        && !lineage.isComparable(index, end));
+        return precedesAnchor || heldByEpochs ? -1 : parent;
+    }
+
     /** Returns whether an earlier segment of the target leads to {@code start}, as after a second unclean election. */
     private boolean holdsReturnedTail(int index, OriginPosition start) {
-        return lineage.findPassedEnd(index) >= start.offset()
-                || (index == anchorIndex
-                        && start.equals(
-                                requireNonNull(target.getLastRecordEnd()).toOriginPosition()))
+        return Math.max(lineage.findPassedEnd(index), findProvenEnd(index)) >= start.offset()
                 || (followsPosition
                         && !isFirstOfTopic(index)
                         && start.equals(getStart(index))

@@ -270,7 +270,7 @@ final class CopyReader implements LogCursor, LogListener {
                 seek = null;
                 scan = new CopyScan(
                         map, map.segments().get(next.index()), offset, next.position(), lastRecord, compacted);
-                if (next.purpose() == CopyMatcher.Purpose.LATER_RECORD) {
+                if (next.skipsEarlierRecords()) {
                     scan.skipEarlierRecords();
                 }
                 openCursor(offset);

@@ -296,6 +296,41 @@ class PeerCopyTest {
         assertThat(getHarborLagMs()).isLessThan(1_500);
     }
 
+    /** The origin has Harbor's last record again, so only its next leader epoch makes Harbor ask. */
+    @Test
+    void getsTheRecordsThatReplacedATailUntilItReturned() {
+        partition.appendRecords(3);
+        sites.advanceMillis(1_000);
+        lagHarbor(() -> {
+            partition.loseTail(5, false);
+            partition.appendRecords(2);
+            sites.advanceMillis(10_000);
+            partition.electFormerLeader();
+            partition.appendRecords(1);
+        });
+        sites.network.healAll();
+        sites.advanceMillis(15_000);
+
+        assertHarborHas(11);
+    }
+
+    @Test
+    void validatesAPositionThatOnlyMarkersHaveReached() {
+        try (ThreeSiteFixture earlierRelease = new ThreeSiteFixture(new Random(1), 1, "delete", false)) {
+            OriginHistoryModel model = new OriginHistoryModel(earlierRelease, 0);
+            model.appendTransaction(3, false);
+            earlierRelease.advanceMillis(5_000);
+            earlierRelease.isolate(earlierRelease.north);
+            earlierRelease.north.restartWorker(0, () -> model.loseTailWithoutNewEpoch(0));
+            earlierRelease.north.assignShards(0);
+            model.appendRecords(6);
+            earlierRelease.network.healAll();
+            earlierRelease.advanceMillis(10_000);
+
+            assertThat(model.getCopiedNumbers(earlierRelease.harbor)).containsExactly(0, 1, 2, 3, 4, 5);
+        }
+    }
+
     /** East appends its queued records while it answers, and Harbor has passed markers at their offsets. */
     @ParameterizedTest
     @ValueSource(ints = {0, 100})

@@ -61,6 +61,7 @@ final class SurvivorSimulation implements AutoCloseable {
     private boolean delaysRequests;
     private boolean hasCompacted;
     private boolean hasLostTail;
+    private boolean hasReturnedTail;
     private boolean hasTrimmed;
     private boolean hasPassedUnasked;
     private boolean lackedHistoryIds;
@@ -158,7 +159,7 @@ final class SurvivorSimulation implements AutoCloseable {
     private boolean keepOriginDark() {
         if (!advanceUntilEqual(false, CONVERGENCE_TIMEOUT_MS)) {
             trace("a copy waits: " + describeMissingRecords(false));
-            assertThat(hasTrimmed || hasPassedUnasked || (hasCompacted && !assignsHistoryIds))
+            assertThat(hasTrimmed || hasPassedUnasked || ((hasCompacted || hasReturnedTail) && !assignsHistoryIds))
                     .as("a reason to wait for the origin; %s", describeMissingRecords(false))
                     .isTrue();
             survivors.stream()
@@ -218,6 +219,7 @@ final class SurvivorSimulation implements AutoCloseable {
             return;
         }
         if (outcome == Outcome.TAIL_RETURNS) {
+            hasReturnedTail = true;
             partition.electFormerLeader();
             return;
         }
@@ -344,7 +346,7 @@ final class SurvivorSimulation implements AutoCloseable {
                         .as("problems; %s", describeMissingRecords(true))
                         .contains(LongerCopyReporter.LONGER_COPY_AT_PEER);
                 // Without IDs, a record that the origin has compacted looks like a lost one.
-                assertThat((hasCompacted && !assignsHistoryIds)
+                assertThat(((hasCompacted || hasReturnedTail) && !assignsHistoryIds)
                                 || partitions.stream()
                                         .anyMatch(partition -> partition.hasOnlyCopyOfRecords(getPeer(site), site)))
                         .as("a reason to wait for the peer; %s", describeMissingRecords(true))
@@ -360,7 +362,7 @@ final class SurvivorSimulation implements AutoCloseable {
     private void waitForConvergence(boolean originServes) {
         if (!advanceUntilEqual(originServes, CONVERGENCE_TIMEOUT_MS)
                 && !assignsHistoryIds
-                && (hasCompacted || hasPassedUnasked)) {
+                && (hasCompacted || hasPassedUnasked || hasReturnedTail)) {
             // An origin of release 023d4171 leaves nothing that relates two copies without a common last record.
             lackedHistoryIds = true;
             survivors.forEach(site -> partitions.forEach(partition -> partition.excuseLostRecords(site)));
@@ -372,7 +374,9 @@ final class SurvivorSimulation implements AutoCloseable {
 
     /** A site reports the records of its peer that it has passed unasked, and no others. */
     private void checkReports(Site site) {
-        for (int waitedMs = 0; site.getProblemKinds().contains(PEER_UNANSWERED); waitedMs += 1_000) {
+        for (int waitedMs = 0;
+                assignsHistoryIds && site.getProblemKinds().contains(PEER_UNANSWERED);
+                waitedMs += 1_000) {
             assertThat((long) waitedMs)
                     .as("time for which %s has not settled an unanswered gap", site.name)
                     .isLessThan(CONVERGENCE_TIMEOUT_MS);
@@ -388,7 +392,10 @@ final class SurvivorSimulation implements AutoCloseable {
                     .formatted(partition.getIndex(), site.name, passedNumbers);
             if (!passedNumbers.isEmpty() && assignsHistoryIds) {
                 assertThat(kinds).as(description).containsAnyElementsOf(LOSS_KINDS);
-            } else if (!hasCompacted && !hasTrimmed && !partition.hasOnlyCopyOfRecords(getPeer(site), site)) {
+            } else if (!hasCompacted
+                    && !hasTrimmed
+                    && !hasReturnedTail
+                    && !partition.hasOnlyCopyOfRecords(getPeer(site), site)) {
                 assertThat(kinds).as(description).doesNotContain(RECORDS_ONLY_AT_PEER);
             }
         }

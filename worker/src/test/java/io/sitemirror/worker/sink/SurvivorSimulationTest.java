@@ -6,16 +6,26 @@ import io.sitemirror.worker.testing.Seeds;
 import io.sitemirror.worker.testing.TestConfigs;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class SurvivorSimulationTest {
     @Test
     void survivorsConvergeExactlyOnceAndInOrder() {
+        runSeeds(200, SurvivorSimulation::runEpisodes);
+    }
+
+    @Test
+    void survivorsConvergeThroughRepeatedUncleanElections() {
+        runSeeds(60, SurvivorSimulation::runUncleanElections);
+    }
+
+    private static void runSeeds(int seedCount, Consumer<SurvivorSimulation> episodes) {
         AtomicInteger missedSeedCount = new AtomicInteger();
-        Seeds.runAll(200, seed -> {
+        Seeds.runAll(seedCount, seed -> {
             try (SurvivorSimulation simulation = new SurvivorSimulation(new Random(new Random(seed).nextLong()))) {
-                simulation.runEpisodes();
+                episodes.accept(simulation);
                 missedSeedCount.addAndGet(simulation.hasLackedHistoryIds() ? 1 : 0);
             }
         });

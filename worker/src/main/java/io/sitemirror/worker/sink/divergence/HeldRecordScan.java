@@ -3,6 +3,7 @@ package io.sitemirror.worker.sink.divergence;
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.feed.PackedRecords;
+import io.sitemirror.worker.feed.RecordBlock;
 import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.kafka.fetch.LogChunk;
@@ -43,26 +44,29 @@ public final class HeldRecordScan implements LogListener, Cancellable {
 
     /** {@code onResult} gets the index after the last held record, or {@code firstIndex}. The copy has passed those before it. */
     public HeldRecordScan(
-            SearchScope scope, Uuid topicId, PackedRecords records, int firstIndex, IntConsumer onResult) {
+            SearchScope scope, List<Integer> segmentIndexes, RecordBlock block, int firstIndex, IntConsumer onResult) {
         this.scope = scope;
-        this.topicId = topicId;
-        this.records = records;
+        this.segmentIndexes = new ArrayDeque<>(segmentIndexes);
         this.firstIndex = firstIndex;
         this.onResult = onResult;
+        topicId = block.nextPosition().topicId();
+        records = block.records();
         map = (OffsetMap) scope.recorder().getMap();
         filter = new CopiedBatchFilter(() -> map);
         heldEndIndex = firstIndex;
-        segmentIndexes = new ArrayDeque<>(findSegments(
-                map, new OriginHeader(topicId, records.getLeaderEpoch(firstIndex), records.getOffset(firstIndex))));
     }
 
-    /** Returns the segments that may hold {@code record} or a successor. There is none once the last segment has a record. */
-    public static List<Integer> findSegments(OffsetMap map, OriginHeader record) {
-        int lastIndex = map.segments().size() - 1;
-        if (lastIndex < 1 || map.findSegmentIndex(map.getRecordsEndOffset() - 1) == lastIndex) {
+    /**
+     * Returns the segments that may hold {@code record} or a successor. There is none if it continues a segment with a record.
+     *
+     * @param restarts whether it starts another segment instead
+     */
+    public static List<Integer> findSegments(OffsetMap map, OriginHeader record, boolean restarts) {
+        int segmentCount = map.segments().size() - (restarts ? 0 : 1);
+        if (map.findSegmentIndex(map.getRecordsEndOffset() - 1) == segmentCount) {
             return List.of();
         }
-        return IntStream.range(0, lastIndex)
+        return IntStream.range(0, segmentCount)
                 .filter(index -> {
                     OriginPosition end = map.getSegmentEnd(index);
                     return end.topicId().equals(record.topicId())
