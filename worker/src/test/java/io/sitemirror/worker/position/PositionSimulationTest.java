@@ -60,6 +60,12 @@ public class PositionSimulationTest {
                         .isEmpty());
     }
 
+    /** A copy reads the sync of a restored origin's records before the entry of their history ID. */
+    @Test
+    void unknownHistoryOfACopyPassesNoReplacedRecord() {
+        assertThat(new HistorySimulation(100_452).runEpisodes().violations).isEmpty();
+    }
+
     @Test
     void detectsTranslationsPastTheProcessedRecords() {
         HistorySimulation simulation = new HistorySimulation(0);

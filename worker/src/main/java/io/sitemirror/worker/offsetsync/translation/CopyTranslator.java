@@ -432,6 +432,11 @@ final class CopyTranslator extends PartitionTranslator implements TailProbe.List
             long groupOffset,
             long readEndOffset) {
         CopySearch currentSearch = getSearch();
+        if (currentSearch != null
+                && position.topicId().equals(originTopicId)
+                && lacksHead(currentSearch.map(), history)) {
+            return log.createPosition(Math.max(0, groupOffset), LocalPosition.Kind.UNVALIDATED);
+        }
         HistoryMatch match = currentSearch == null ? null : HistoryMatch.find(currentSearch.map(), history, position);
         if (currentSearch == null || match == null) {
             return findLocalPosition(position.toOriginPosition(), gaps, groupOffset, readEndOffset);
@@ -612,6 +617,17 @@ final class CopyTranslator extends PartitionTranslator implements TailProbe.List
                 && result.kind() == LocalPosition.Kind.DIVERGED
                 && map.segments().stream()
                         .noneMatch(segment -> segment.start().topicId().equals(position.topicId()));
+    }
+
+    /** The map can be read before the entry of its last history ID, which may be that of a restore. */
+    private boolean lacksHead(OffsetMap map, OriginHistory history) {
+        Segment last = map.segments().isEmpty()
+                ? null
+                : map.segments().get(map.segments().size() - 1);
+        return last != null
+                && last.start().topicId().equals(originTopicId)
+                && last.historyId() != HistoryEntry.NO_ID
+                && history.findEntry(last.historyId()) == null;
     }
 
     private static boolean endsWithEmptySegment(OffsetMap map) {
