@@ -33,6 +33,17 @@ tests:
           - {labels: '{alertname="SiteMirrorSiteDark"}', value: 1}
           - {labels: '{alertname="SiteMirrorRetentionWillOvertakeBacklog"}', value: 1}
 
+  - name: an audit warns only of groups that need an operator's work before a move
+    interval: 1m
+    input_series:
+      - {series: 'sitemirror_audit_groups{site="east",lost_site="north",action="repair"}', values: 2+0x20}
+      - {series: 'sitemirror_audit_groups{site="east",lost_site="harbor",action="start"}', values: 900+0x20}
+    promql_expr_test:
+      - expr: count by (lost_site) (ALERTS{alertstate="firing"})
+        eval_time: 16m
+        exp_samples:
+          - {labels: '{lost_site="north"}', value: 1}
+
   - name: a dark site pages within 2 minutes, and one slow worker does not
     interval: 1m
     input_series:

@@ -69,6 +69,13 @@ groups:
         annotations:
           summary: "{{ $labels.site }} may differ from its origins: {{ $labels.kind }}. Run sitemirror status, and then sitemirror acknowledge."
 
+      - alert: SiteMirrorGroupsCannotMove
+        expr: sum by (site, lost_site) (sitemirror_audit_groups{action=~"decide|repair|resolve"}) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Some groups could not move to {{ $labels.site }}. Run sitemirror audit --lose {{ $labels.lost_site }}."
+
       - alert: SiteMirrorLinkSaturated
         expr: |
           sum by (site, link) (rate(sitemirror_link_received_bytes_total[5m]))
