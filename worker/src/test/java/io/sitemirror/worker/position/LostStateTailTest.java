@@ -105,6 +105,27 @@ class LostStateTailTest extends CommitScenario {
         assertPositions(600, 600, 600);
     }
 
+    /** East's replay begins before its first translation, so its commits have no start. */
+    @Test
+    void commitsThatMayLackARegainedRewindAreNoConflict() {
+        long stateEndOffset = getStateLog(east).getEndOffset();
+        north.commitPosition("billing-1", ORIGIN, 10);
+        mesh.advanceSeconds(3);
+        north.commitPosition("billing-1", ORIGIN, 50);
+        north.coordinator.resetOffset("billing-1", north.getPartition(ORIGIN), 20);
+        mesh.advanceSeconds(12);
+        east.commitPosition("billing-1", ORIGIN, 60);
+        mesh.advanceSeconds(2);
+
+        east.killWorkers();
+        getStateLog(east).truncate(stateEndOffset);
+        east.commitPosition("billing-1", ORIGIN, 70);
+        restartWorkers(east);
+        mesh.advanceSeconds(10);
+
+        assertThat(harbor.getProblemKinds()).doesNotContain("position_conflict");
+    }
+
     /** The twin of a lost override: East's real rewind follows North's, so its version equals that of an override. */
     @Test
     void restoredSiteRegainsARewindThatResemblesAnOverride() {

@@ -1,5 +1,7 @@
 package io.sitemirror.worker.position;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -27,6 +29,19 @@ class ResetDetectionTest extends PositionScenario {
 
         moveToEastAndRestoreNorth();
         assertPositions(184, 184, 184);
+    }
+
+    @Test
+    void earlyRewindIsNotRepeatedWhenTheGroupFirstCommitsALeaderEpoch() {
+        for (long offset : new long[] {500, 20}) {
+            north.coordinator.resetOffset("other", north.getPartition(ORIGIN), offset);
+            mesh.advanceSeconds(10);
+        }
+
+        east.commitPosition("other", ORIGIN, 90);
+        mesh.advanceSeconds(15);
+
+        assertThat(mesh.sites).map(site -> site.fetchPosition("other", ORIGIN)).containsOnly(90L);
     }
 
     @Test

@@ -79,9 +79,10 @@ final class CommitRules {
                     version.fallback() ? PendingCommit.Kind.ADVANCE : kind,
                     pendingOffset);
         }
-        // Counted, the commits of another replicator would later be reclassified as resets.
+        // Counted, a backward commit and those of another replicator would later be reclassified as new resets.
+        int formerCount = offset < position.offset && position.resetCount < MAX_RESET_COUNT ? 0 : position.resetCount;
         position.resetCount = resemblesReset && !foreign
-                ? Math.min(MAX_RESET_COUNT, position.resetCount + (offset == position.offset ? 0 : 1))
+                ? Math.min(MAX_RESET_COUNT, formerCount + (offset == position.offset ? 0 : 1))
                 : 0;
         if (commit.stateMissing()) {
             position.setFlag(Flag.PROVISIONAL, true);
@@ -333,10 +334,13 @@ final class CommitRules {
      * still supersedes the commit, but no longer replaces it, so that all sites can report what the rewind repeats.
      */
     static Lineage separateLineage(GroupUpdate update, Position position, Lineage lineage, long timestampMs) {
-        boolean replaced = position.listCheckpoints(update.site).stream()
+        return position.listCheckpoints(update.site).stream()
                 .map(Checkpoint::getLineage)
-                .anyMatch(own -> own.includes(lineage) && lineage.lacksRewind(own));
-        return replaced ? lineage.addStart(update.site, timestampMs) : lineage;
+                .filter(own -> own.includes(lineage) && lineage.lacksRewind(own))
+                .findFirst()
+                // The known starts keep the commit related to the other sites' checkpoints.
+                .map(own -> lineage.join(own.withoutRewinds()).addStart(update.site, timestampMs))
+                .orElse(lineage);
     }
 
     private static void addCommit(
