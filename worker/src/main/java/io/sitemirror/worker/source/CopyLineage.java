@@ -215,7 +215,12 @@ final class CopyLineage {
         }
         List<HistoryEntry> first = history.listChain(end.historyId());
         List<HistoryEntry> second = history.listChain(position.historyId());
-        if (first.stream().noneMatch(second::contains)) {
+        boolean hasCommonRoot = separatesEqualStarts
+                && !first.isEmpty()
+                && !second.isEmpty()
+                && first.get(0).predecessorId() != NO_ID
+                && first.get(0).predecessorId() == second.get(0).predecessorId();
+        if (!hasCommonRoot && first.stream().noneMatch(second::contains)) {
             return UNKNOWN_OFFSET;
         }
         // A backup can have an epoch's first records without its ID, after which the same records have two IDs.

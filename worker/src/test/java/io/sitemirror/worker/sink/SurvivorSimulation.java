@@ -364,6 +364,7 @@ final class SurvivorSimulation implements AutoCloseable {
                 && !assignsHistoryIds
                 && (hasCompacted || hasPassedUnasked || hasReturnedTail)) {
             // An origin of release 023d4171 leaves nothing that relates two copies without a common last record.
+            trace("P8 is missed: " + describeMissingRecords(originServes));
             lackedHistoryIds = true;
             survivors.forEach(site -> partitions.forEach(partition -> partition.excuseLostRecords(site)));
         }

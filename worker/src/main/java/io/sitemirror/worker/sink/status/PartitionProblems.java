@@ -208,7 +208,7 @@ public final class PartitionProblems {
     public void reportPassedRecords(String peer, long firstOffset) {
         reportIncident(
                 RECORDS_ONLY_AT_PEER,
-                "Site %s holds records that the origin has lost, at or after offset %d. This copy passed them while that site did not answer, and cannot insert them."
+                "Site %s holds records that the origin has lost, at or after offset %d. By its offset map, this copy passed them while that site did not answer, and it cannot insert them."
                         .formatted(peer, firstOffset),
                 "Consumers that need those records must read them at site " + peer + ".");
     }
