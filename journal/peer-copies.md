@@ -113,13 +113,45 @@ Seeds 0 to 54,999 ran with the code of `2885029d`, and 38 failed. The run ended 
 
 About 1 seed in 1,000 also misses P8 with an origin that assigns no IDs, which the simulation counts instead of failing.
 
+## A gap without an answer
+
+With a peer's brokers down for 60 s and its workers up, a target passed lost tails after 15 s, and reported nothing where the tail began after its own end.
+
+| Option | Verdict |
+|---|---|
+| Wait for every connected peer | Rejected. Every clean election at the origin would stop a partition for the peer's outage. |
+| The peer answers from its offset map, which is in memory | Chosen. The target waits only for records that exist. On real brokers it waited 70 s, and then got the tail. |
+| Report only if the target has lagged since the peer failed | Rejected. It is a guess by time, and a takeover forgets it. |
+| Report every unanswered gap, and withdraw the incident when the peer returns | Chosen. On real brokers, a lost tail became `records_only_at_peer`, and a clean election's incident ended. |
+| Keep the unanswered request, and send it again | Not built. The next owner would lack it. The incident's offset is all that `CopyAudit` needs. |
+| Append the tail late | Rejected. Older values would follow newer ones of the same key. |
+
+The first audit used only the map, and took a tail's trailing marker for a record once the ranges were evicted. It now reads the copy.
+
+## Lost tails that part before the target's last record
+
+Once the target [drops records that it holds](bugs/returned-tail-copied-twice.md), an offer that starts too early is harmless. A peer therefore offers each later lost tail from the last offset that the target certainly has,
+and takes two IDs for two histories there. Of the seeds with repeated unclean elections, that lowered the failures from 41 of 1,500 to about 2 of 1,000.
+
+| Option for records with two IDs | Verdict |
+|---|---|
+| Derive the ID from the epoch's first record, or store that record's checksum with it | Not built. It costs a fetch per partition and election, and retention removes the evidence. |
+| Give a returning epoch its former ID | Not built. A restore can look the same, and a wrong guess would skip records. |
+| Offer too much, and let the target compare | Chosen. A leader epoch can cross the link twice. |
+
+Wrong guesses:
+
+- Incarnations order the tails. A returning tail gets a higher one than the records that replaced it, so timestamps decide where the IDs say "earlier".
+- A later segment starts where the target has been. It can continue a returned tail that the target lacks, which two seeds skipped.
+- A search for the last common record ends. It needs the origin, and kept a partition from following its peer when that went dark.
+- A copy without a record needs no validation. Markers had moved it in seed 5332.
+
 ## Next steps
 
 1. A former owner's delayed batch can reach the peer's copy after the peer has answered. The answer would have to wait for the fence of the peer's next append.
-2. Give history entries the origin's time. That would order two lost tails without record timestamps, and replace `LATER_RECORD` and `RECORDS_IF_LATER`.
+2. Give history entries the origin's time. That would order two lost tails without record timestamps, and replace `LATER_RECORD`, `RECORDS_IF_LATER` and `TAIL_IF_LATER`.
 3. `status` shows the relayed checkpoints of a dead path as stale. With `flows`, it also shows the relayed records as lagging.
-4. Report an incident when a peer returns with records that the target has passed.
-5. With four or more sites, ask the other peers at each new leader epoch of a peer's stream.
-6. `status` has no row for a lost origin, so a new site shows no progress, and is ready before its copies of that origin exist.
-7. `CopyRequests.getMap` casts the recorder's map. `offsetsync` should expose the segments through an interface.
-8. The cost of the question at each leader epoch was not measured at 3,000 partitions. It carries up to 1 KB, and the peer reads up to 1 MiB.
+4. With four or more sites, ask the other peers at each new leader epoch of a peer's stream.
+5. `status` has no row for a lost origin, so a new site shows no progress.
+6. `CopyRequests.getMap` casts the recorder's map. `offsetsync` should expose the segments through an interface.
+7. The cost of the question at each leader epoch was not measured at 3,000 partitions. It carries up to 1 KB, and the peer reads up to 1 MiB.
