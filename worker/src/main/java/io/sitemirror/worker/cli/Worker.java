@@ -198,8 +198,7 @@ final class Worker {
         checkpoints.serveGateways(offsetSyncs.getOriginHistories());
         sink.deferCopyingWhile(checkpoints::isImportPending);
         sink.holdCopiesWhile(checkpoints::isRefillHeld);
-        // Without contention, positions wait for something that a slower backlog would not free.
-        BooleanSupplier backlogYields = () -> checkpoints.arePositionsBehind() && clients.isContended();
+        BooleanSupplier backlogYields = () -> checkpoints.mustBacklogsYield(clients.isContended());
         sink.throttleBacklogWhile(backlogYields);
         SourceService source = register(SourceService.start(
                 site,

@@ -143,9 +143,9 @@ public final class CheckpointService implements AutoCloseable {
     }
 
     /** Returns whether backlogs must yield so that imports or shard loads catch up. Thread-safe. */
-    public boolean arePositionsBehind() {
+    public boolean mustBacklogsYield(boolean contended) {
         PositionMirror current = mirror;
-        return current != null && current.arePositionsBehind();
+        return current != null && current.backlogGate.mustYield(contended);
     }
 
     /** Returns whether {@code copy} replaces a deleted one, and must stay empty for now. Thread-safe. */

@@ -11,6 +11,7 @@ import io.sitemirror.worker.link.Service;
 import io.sitemirror.worker.link.Transport;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.offsetsync.OriginHistories;
+import io.sitemirror.worker.position.exchange.BacklogGate;
 import io.sitemirror.worker.position.exchange.ExportSession;
 import io.sitemirror.worker.position.exchange.ImportDelayMonitor;
 import io.sitemirror.worker.position.exchange.SiteImporter;
@@ -72,6 +73,7 @@ final class PositionMirror {
     }
 
     final RefillGate refillGate;
+    final BacklogGate backlogGate = new BacklogGate();
 
     private final Map<String, Source> sources = new TreeMap<>();
     private final List<ExportSession> exports = new ArrayList<>();
@@ -100,7 +102,6 @@ final class PositionMirror {
     private boolean catalogLoaded;
     private boolean shardsEnabled;
     private volatile StatusSnapshot status = new StatusSnapshot(List.of(), 0);
-    private volatile boolean positionsBehind;
 
     PositionMirror(
             String site,
@@ -197,7 +198,7 @@ final class PositionMirror {
 
     /** Thread-safe. */
     boolean arePositionsBehind() {
-        return positionsBehind;
+        return backlogGate.arePositionsBehind();
     }
 
     List<PositionShard> getRunningShards() {
@@ -273,7 +274,7 @@ final class PositionMirror {
                         .map(entry -> updateStatus(entry.getKey(), entry.getValue(), assignedShards))
                         .toList(),
                 statusNanos);
-        positionsBehind = checkImportDelays(assignedShards);
+        backlogGate.update(checkImportDelays(assignedShards), statusNanos);
         sources.forEach((name, source) ->
                 source.delayLogger.checkImport(name, assignedShards, source.importer.getContactNanos(), statusNanos));
         exportDelayLogger.checkExport(getRunningShards(), statusNanos);

@@ -3,8 +3,10 @@ package io.sitemirror.worker.position;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sitemirror.worker.position.exchange.BacklogGate;
 import io.sitemirror.worker.position.exchange.ImportDelayMonitor;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -65,6 +67,31 @@ class ImportDelayTest extends PositionScenario {
                 .isFalse();
         assertThat(monitor.checkShards(translatedNanos, Set.of(1), nowNanos, nowNanos))
                 .isTrue();
+    }
+
+    @Test
+    void quarterOfLoadingOrOverloadedShardsCounts() {
+        Map<Integer, Long> translatedNanos = new HashMap<>(Map.of(0, ImportDelayMonitor.NOT_IMPORTED));
+        IntStream.range(1, 8).forEach(shard -> translatedNanos.put(shard, 0L));
+        ImportDelayMonitor monitor = new ImportDelayMonitor();
+
+        assertThat(monitor.checkShards(translatedNanos, Set.of(), 0, 0)).isFalse();
+        assertThat(monitor.checkShards(translatedNanos, Set.of(1), 0, 0)).isTrue();
+    }
+
+    @Test
+    void backlogsYieldForLongOnlyUnderContention() {
+        BacklogGate gate = new BacklogGate();
+        gate.update(false, 0);
+        assertThat(gate.mustYield(true)).isFalse();
+
+        gate.update(true, SECONDS.toNanos(60));
+        gate.update(true, SECONDS.toNanos(67));
+        assertThat(gate.mustYield(false)).isTrue();
+
+        gate.update(true, SECONDS.toNanos(68));
+        assertThat(gate.mustYield(false)).isFalse();
+        assertThat(gate.mustYield(true)).isTrue();
     }
 
     private static boolean checkBesideStalledShard(ImportDelayMonitor monitor, int translatedSeconds, int nowSeconds) {

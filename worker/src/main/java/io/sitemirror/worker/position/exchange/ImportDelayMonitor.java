@@ -23,8 +23,8 @@ public final class ImportDelayMonitor {
     private final Map<Integer, Progress> progressByShard = new HashMap<>();
 
     /**
-     * Returns whether a shard awaits its first import, or half of them are too old or unable to send all of their commits.
-     * Load delays all shards, whereas a slow broker or group delays a few.
+     * Returns whether a quarter of the shards are loading or unable to send all of their commits, or half are that or too old.
+     * Load delays many shards, whereas a slow broker or group delays a few.
      *
      * @param translatedNanosByShard for each assigned shard, the time before which all of the site's commits are translated
      * @param overloadedShards the shards whose last transaction left commits unsent, which shows an overload before the age does
@@ -45,19 +45,20 @@ public final class ImportDelayMonitor {
                 shard,
                 new Progress(translatedNanos, nowNanos),
                 (previous, current) -> current.translatedNanos() > previous.translatedNanos() ? current : previous));
-        int lateCount = 0;
+        int queuedCount = 0;
+        int oldCount = 0;
         for (Map.Entry<Integer, Progress> entry : progressByShard.entrySet()) {
             Progress progress = entry.getValue();
             if (nowNanos - progress.advancedNanos() >= STALL_TIMEOUT_NANOS) {
                 continue;
             }
-            if (progress.translatedNanos() == NOT_IMPORTED) {
-                return true;
-            }
-            if (progress.translatedNanos() < thresholdNanos || overloadedShards.contains(entry.getKey())) {
-                lateCount++;
+            if (progress.translatedNanos() == NOT_IMPORTED || overloadedShards.contains(entry.getKey())) {
+                queuedCount++;
+            } else if (progress.translatedNanos() < thresholdNanos) {
+                oldCount++;
             }
         }
-        return lateCount > 0 && 2 * lateCount >= progressByShard.size();
+        int shardCount = Math.max(1, progressByShard.size());
+        return 4 * queuedCount >= shardCount || 2 * (queuedCount + oldCount) >= shardCount;
     }
 }
