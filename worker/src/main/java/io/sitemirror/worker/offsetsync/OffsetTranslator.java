@@ -197,6 +197,11 @@ public interface OffsetTranslator {
     /** Returns the local log start, or -1 during its lookup. The change listener need not be called. */
     long findLogStart(TopicPartition partition);
 
+    /** Like the other {@code findLogStart}, but starts no lookup if one from after {@code queryStartNanos} has finished. */
+    default long findLogStart(TopicPartition partition, long queryStartNanos) {
+        return findLogStart(partition);
+    }
+
     /**
      * Returns the log start at {@code nanoTime} or later, or the last known one if the leader is slow. After -1, the
      * change listener is called.

@@ -7,6 +7,7 @@ import static io.sitemirror.worker.status.Formats.formatNames;
 import static io.sitemirror.worker.status.Formats.formatState;
 import static io.sitemirror.worker.status.Formats.formatTimeAgo;
 
+import io.sitemirror.worker.position.query.Action;
 import io.sitemirror.worker.position.query.FailoverReport;
 import io.sitemirror.worker.position.query.GroupTotals;
 import io.sitemirror.worker.position.query.Verdict;
@@ -16,6 +17,7 @@ import io.sitemirror.worker.status.Table;
 import io.sitemirror.worker.status.TopicStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -104,17 +106,27 @@ public final class GroupViews {
         return causes.isEmpty() ? List.of(summary, worst) : List.of(summary, worst, new Section("Causes", causes));
     }
 
-    /** Returns each distinct finding of {@code groups} once, with the names of those that have it. */
+    /** Describes each cause once, for the first of {@code groups} that has it, and names the others. */
     public static List<String> describeFindings(List<FailoverReport.Group> groups) {
-        Map<Verdict.Finding, List<String>> namesByFinding = new LinkedHashMap<>();
-        groups.forEach(group -> group.findings()
-                .forEach(finding -> namesByFinding
-                        .computeIfAbsent(finding, unused -> new ArrayList<>())
-                        .add(group.group())));
-        return namesByFinding.entrySet().stream()
-                .map(entry -> (entry.getValue().size() == 1 ? "Group " : "Each of ") + formatNames(entry.getValue())
-                        + ": " + entry.getKey().describe())
-                .toList();
+        Map<Verdict.Cause, String> descriptions = new LinkedHashMap<>();
+        Map<Verdict.Cause, List<String>> otherGroups = new EnumMap<>(Verdict.Cause.class);
+        for (FailoverReport.Group group : groups) {
+            for (Verdict.Finding finding : group.findings()) {
+                if (finding.cause().getState().getAction() == Action.START && group.action() != Action.START) {
+                    // Its description says that the group can start.
+                    continue;
+                }
+                if (descriptions.putIfAbsent(finding.cause(), "Group " + group.group() + ": " + finding.describe())
+                        != null) {
+                    otherGroups
+                            .computeIfAbsent(finding.cause(), unused -> new ArrayList<>())
+                            .add(group.group());
+                }
+            }
+        }
+        otherGroups.forEach(
+                (cause, names) -> descriptions.merge(cause, " Likewise " + formatNames(names) + ".", String::concat));
+        return List.copyOf(descriptions.values());
     }
 
     private static Table createGroupTable(List<FailoverReport.Group> groups) {

@@ -204,7 +204,10 @@ final class PositionsServer implements Requests.Handler {
         CompletableFuture<PositionsResponse> response = describeGroups(peerSite, request);
         return peerSite.equals(site)
                 ? response
-                : response.thenCompose(groups -> sourceInspector.inspectGroups(peerSite, groups, this::listPositions));
+                : response.thenCompose(groups -> {
+                    List<PositionShard> shards = mirror.getRunningShards();
+                    return sourceInspector.inspectGroups(peerSite, groups, group -> listPositions(shards, group));
+                });
     }
 
     /** Returns the result of each shard of this worker that the commands of {@code request} concern. */
@@ -223,11 +226,13 @@ final class PositionsServer implements Requests.Handler {
         return results;
     }
 
-    private List<GroupSummary.Position> listPositions(String group) {
-        return mirror.getRunningShards().stream()
-                .filter(shard -> shard.engine.getGroupNames().contains(group))
-                .flatMap(shard -> shard.engine.listOffsetsInCopies(group).stream())
-                .toList();
+    private static List<GroupSummary.Position> listPositions(List<PositionShard> shards, String group) {
+        for (PositionShard shard : shards) {
+            if (shard.engine.getGroupNames().contains(group)) {
+                return shard.engine.listOffsetsInCopies(group);
+            }
+        }
+        return List.of();
     }
 
     private PositionsResponse.Builder describeGroup(String peerSite, PositionsRequest request) {
@@ -256,12 +261,19 @@ final class PositionsServer implements Requests.Handler {
                         request,
                         group -> requiredPageCount == 0 && page.contains(group) && selector.test(group),
                         catalog.get()),
-                response);
+                response,
+                context.scheduler().getNanoTime() + FORWARD_TIMEOUT.toNanos());
     }
 
-    /** Lets the thread translate positions between the slices. A shard that stops meanwhile leaves the site incomplete. */
+    /** Lets the thread translate positions between the slices. A shard that stops meanwhile leaves the site incomplete. The work ends at {@code deadlineNanos}, because the requester no longer waits, and may have repeated its request. */
     private CompletableFuture<PositionsResponse> describeShards(
-            Iterator<PositionShard> shards, ShardEngine.GroupQuery query, PositionsResponse.Builder response) {
+            Iterator<PositionShard> shards,
+            ShardEngine.GroupQuery query,
+            PositionsResponse.Builder response,
+            long deadlineNanos) {
+        if (context.scheduler().getNanoTime() - deadlineNanos > 0) {
+            return CompletableFuture.completedFuture(PositionsResponse.getDefaultInstance());
+        }
         int endCount = response.getGroupsCount() + SLICE_GROUP_COUNT;
         List<PositionShard> runningShards = mirror.getRunningShards();
         while (shards.hasNext() && response.getGroupsCount() < endCount) {
@@ -272,7 +284,8 @@ final class PositionsServer implements Requests.Handler {
         }
         return shards.hasNext()
                 ? CompletableFuture.completedFuture(response)
-                        .thenComposeAsync(unused -> describeShards(shards, query, response), context.scheduler())
+                        .thenComposeAsync(
+                                unused -> describeShards(shards, query, response, deadlineNanos), context.scheduler())
                 : CompletableFuture.completedFuture(response.build());
     }
 

@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.worker.position.query.FailoverReport.State;
+import io.sitemirror.worker.position.query.FailoverRun;
 import io.sitemirror.worker.position.query.MoveRequest;
+import io.sitemirror.worker.proto.PositionsRequest;
+import io.sitemirror.worker.proto.PositionsResponse;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -45,6 +49,29 @@ class StartGateTest {
         assertThat(queryState(east)).isIn(State.WOULD_SKIP, State.CHECKPOINT_PENDING);
         mesh.advanceSeconds(2);
         assertThat(queryState(east)).isEqualTo(State.WOULD_SKIP);
+    }
+
+    /** The lookups of an earlier command precede the deletion. */
+    @Test
+    void pageOfALargeQuerySeesADeletionDirectlyBeforeItsFirstRequest() throws Exception {
+        commitIndex(north, 5);
+        mesh.advanceSeconds(15);
+        assertThat(queryState(east)).isEqualTo(State.READY);
+        mesh.advanceSeconds(1);
+        NumberedLog copy = east.findLog(PARTITION);
+        copy.log.deleteRecordsBefore(copy.toOffset(10));
+        SimulatedCommands commands = new SimulatedCommands(mesh);
+        PositionsRequest.Builder request = PositionsRequest.newBuilder().setGroupPattern(GROUP);
+
+        commands.sendRequest(east, request.setQueryAgeMs(100).build());
+        mesh.simulation.advanceTime(Duration.ofMillis(500));
+        PositionsResponse page =
+                commands.sendRequest(east, request.setQueryAgeMs(700).build());
+
+        assertThat(new FailoverRun(east.name, SimulatedCommands.createRequest(MoveRequest.Mode.PREVIEW, GROUP, null))
+                        .applyResponse(page, 0, Long.MAX_VALUE)
+                        .isReady())
+                .isFalse();
     }
 
     @Test

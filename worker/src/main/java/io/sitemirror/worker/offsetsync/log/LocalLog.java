@@ -54,6 +54,7 @@ public final class LocalLog {
     private long minTranslatedOffset = Long.MAX_VALUE;
     private long endOffset;
     private long startLookupNanos;
+    private long finishedStartLookupNanos;
     private long endLookupNanos;
     private boolean startLookupPending;
     private boolean startRefreshScheduled;
@@ -102,6 +103,13 @@ public final class LocalLog {
         return startLookupPending && reader.getNanoTime() - startLookupNanos > START_REFRESH_TIMEOUT_NANOS
                 ? PENDING
                 : startOffset;
+    }
+
+    /** Like {@link #findRecentStartOffset()}, but is content with a finished lookup that started after {@code nanoTime}. */
+    public long findRecentStartOffset(long nanoTime) {
+        return startOffset != PENDING && finishedStartLookupNanos - nanoTime > 0
+                ? startOffset
+                : findRecentStartOffset();
     }
 
     /** Returns the log start at {@code nanoTime} or later, {@link #PENDING}, or the last known one after a timeout. */
@@ -198,6 +206,7 @@ public final class LocalLog {
     private void applyStartOffset(long offset) {
         reader.recordConfirmedEpoch(leaderEpoch);
         startLookupPending = false;
+        finishedStartLookupNanos = startLookupNanos;
         long previousOffset = startOffset;
         startOffset = offset;
         if (offset > minTranslatedOffset) {

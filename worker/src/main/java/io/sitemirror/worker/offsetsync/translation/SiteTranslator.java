@@ -350,6 +350,12 @@ public final class SiteTranslator implements OffsetTranslator {
     }
 
     @Override
+    public long findLogStart(TopicPartition partition, long queryStartNanos) {
+        PartitionTranslator translator = getTranslator(partition);
+        return translator == null ? LocalLog.PENDING : translator.log.findRecentStartOffset(queryStartNanos);
+    }
+
+    @Override
     public long findLogStartSince(TopicPartition partition, long nanoTime) {
         PartitionTranslator translator = getTranslator(partition);
         return translator == null ? LocalLog.PENDING : translator.findLogStartSince(nanoTime);

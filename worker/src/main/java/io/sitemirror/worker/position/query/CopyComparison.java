@@ -19,6 +19,13 @@ import org.apache.kafka.common.TopicPartition;
 record CopyComparison(MoveSites sites, GroupSummary local, List<GroupSummary> others) {
     /** Returns the deleted, recreated and truncated topics of which another site holds more unread records. */
     List<String> listUnfinishedTopics() {
+        if (others.stream()
+                .allMatch(other -> other.getUnfinishedDeletedTopicsCount()
+                                + other.getFormerTopicEndsCount()
+                                + other.getUnreadLostTailTopicsCount()
+                        == 0)) {
+            return List.of();
+        }
         Map<TopicPartition, CopyEnd> targetEnds = indexEnds(local.getFinalCopyEndsList());
         Stream<String> deletedTopics = streamSources()
                 .flatMap(source -> source.getUnfinishedDeletedTopicsList().stream())

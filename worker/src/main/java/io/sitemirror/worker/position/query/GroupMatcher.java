@@ -60,6 +60,9 @@ public final class GroupMatcher {
 
     /** Returns which of {@code names} match, or throws {@link PatternSyntaxException}. */
     public Predicate<String> selectGroups(String expression, Supplier<List<String>> names) {
+        if (expression.equals(".*")) {
+            return name -> true;
+        }
         Optional<Set<String>> groupIds = parseGroupIds(expression);
         if (groupIds.isPresent()) {
             return groupIds.get()::contains;

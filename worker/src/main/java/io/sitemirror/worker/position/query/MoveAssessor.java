@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -59,6 +60,8 @@ final class MoveAssessor {
     private final List<String> darkSources;
     private final CopyComparison copies;
     private final List<String> awaitedTopics;
+    private final List<String> unfinishedTopics;
+    private final List<String> allActiveSites;
     private final Set<Change> changes;
 
     /** By source, the time until which the target holds its records, if a transactional checkpoint arrived after it. */
@@ -88,6 +91,9 @@ final class MoveAssessor {
                 sites.sources.stream().filter(site -> sites.isDark(site, local)).toList();
         copies = new CopyComparison(sites, local, others);
         awaitedTopics = copies.listAwaitedTopics();
+        unfinishedTopics = copies.listUnfinishedTopics();
+        allActiveSites =
+                sortNames(summaries.stream().filter(GroupSummary::getActive).map(GroupSummary::getSite));
         local.getTransactionArrivalsMsMap().forEach((site, arrivalMs) -> {
             long completeUntilMs = local.getTimeMs() - lagsMs.getOrDefault(site, local.getTimeMs()) - OUTPUT_MARGIN_MS;
             if (arrivalMs > completeUntilMs) {
@@ -137,13 +143,12 @@ final class MoveAssessor {
 
     /** Returns whether the group runs at {@code site}, or runs nowhere and has last run there. */
     boolean dependsOn(String site) {
-        List<String> activeSites = listAllActiveSites();
-        return activeSites.isEmpty()
+        return allActiveSites.isEmpty()
                 ? local.getSourcesList().contains(site)
                         || (countAllPositions() == 0
                                 && hasRemote(
                                         remote -> remote.getSite().equals(site) && !remote.getWithoutLocalClients()))
-                : activeSites.contains(site);
+                : allActiveSites.contains(site);
     }
 
     boolean isUndescribed() {
@@ -229,7 +234,7 @@ final class MoveAssessor {
         addFinding(countPositions(TranslationState.RAISED) > 0, Cause.POSITION_RAISED);
         addFinding(local.getBelowLogStart(), Cause.OFFSET_BELOW_LOG_START);
         addFinding(mergeTopics(GroupSummary::getMissedTopicsList), Cause.TOPIC_MISSED);
-        addFinding(copies.listUnfinishedTopics(), Cause.DELETED_TOPIC_UNFINISHED);
+        addFinding(unfinishedTopics, Cause.DELETED_TOPIC_UNFINISHED);
         addFinding(mergeTopics(GroupSummary::getUnreadForeignTopicsList), Cause.FOREIGN_RECORDS_UNREAD);
         addFinding(darkSources.isEmpty() ? listRaisedUnreadTopics() : List.of(), Cause.NEW_TOPIC_RAISED);
         Stream<String> sourceInputs = mergeTopics(GroupSummary::getTopologyTopicsList).stream()
@@ -255,7 +260,7 @@ final class MoveAssessor {
     private boolean restartsInPlace() {
         return countPositions(TranslationState.LOCAL) > 0
                 && local.getCommitSourcesList().equals(List.of(sites.target))
-                && listAllActiveSites().stream().allMatch(sites.target::equals);
+                && allActiveSites.stream().allMatch(sites.target::equals);
     }
 
     private void assessRepeats() {
@@ -331,7 +336,7 @@ final class MoveAssessor {
                 verdict.getAction(),
                 verdict.findings(),
                 sources,
-                listAllActiveSites(),
+                allActiveSites,
                 sources.stream().allMatch(local::containsAgeMs)
                         ? sources.stream().map(local::getAgeMsOrThrow).reduce(0L, Math::max)
                         : null,
@@ -391,7 +396,7 @@ final class MoveAssessor {
     private boolean isLookupPending() {
         return countPositions(TranslationState.PENDING) > 0
                 || local.getLookupPending()
-                || copies.isEndPending(copies.listUnfinishedTopics());
+                || copies.isEndPending(unfinishedTopics);
     }
 
     private boolean hasNoPosition() {
@@ -414,29 +419,33 @@ final class MoveAssessor {
         return local.getPositionCountsOrDefault(state.name(), 0);
     }
 
+    // A report calls this and the next method many times per group, in a process that has no optimizing compiler.
     private boolean hasRemote(Predicate<GroupSummary> condition) {
-        return remotes.stream().anyMatch(condition);
+        for (GroupSummary remote : remotes) {
+            if (condition.test(remote)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private List<String> mergeTopics(Function<GroupSummary, List<String>> topics) {
-        return sortNames(remotes.stream().map(topics).flatMap(List::stream));
+        Set<String> merged = new TreeSet<>();
+        remotes.forEach(remote -> merged.addAll(topics.apply(remote)));
+        return List.copyOf(merged);
     }
 
     /** Returns the other sites at which the group runs and would continue to. */
     private List<String> listActiveSources() {
-        return listAllActiveSites().stream()
+        return allActiveSites.stream()
                 .filter(site -> !site.equals(sites.target) && !sites.isAssumedLost(site))
                 .toList();
     }
 
-    private List<String> listAllActiveSites() {
-        return sortNames(Stream.concat(Stream.of(local), others.stream())
-                .filter(GroupSummary::getActive)
-                .map(GroupSummary::getSite));
-    }
-
     private static List<String> sortNames(Stream<String> names) {
-        return names.distinct().sorted().toList();
+        Set<String> sorted = new TreeSet<>();
+        names.forEach(sorted::add);
+        return List.copyOf(sorted);
     }
 
     private void addFinding(boolean applies, Cause cause) {

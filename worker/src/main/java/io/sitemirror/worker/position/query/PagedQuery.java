@@ -54,12 +54,14 @@ final class PagedQuery {
     private final Sender sender;
     private final PollingClock clock;
     private final Executor executor;
+    private final long queryStartMs;
 
     /** The pages run on {@code executor}, whose threads therefore bound the requests in flight. */
     PagedQuery(Sender sender, PollingClock clock, Executor executor) {
         this.sender = sender;
         this.clock = clock;
         this.executor = executor;
+        queryStartMs = clock.getMonotonicTimeMs();
     }
 
     /** Returns a response in which a site is complete only if it has answered every page. */
@@ -134,6 +136,7 @@ final class PagedQuery {
             throws IOException, InterruptedException {
         PositionsResponse response = sender.sendRequest(request.toBuilder()
                 .addAllOmittedSites(page.count() == 1 ? Set.of() : silentSites)
+                .setQueryAgeMs(page.count() == 1 ? 0 : clock.getMonotonicTimeMs() - queryStartMs)
                 .setPageIndex(page.index())
                 .setPageCount(page.count())
                 .clearCommands()

@@ -128,8 +128,10 @@ record GroupQueries(GroupTable table, PositionSummary summary, PartitionView vie
                 view,
                 getOffsets(),
                 declarations.findDeclaration(group.getName()).orElse(null));
+        long queryStartNanos = table.clock.getNanoTime()
+                - TimeUnit.MILLISECONDS.toNanos(query.request().getQueryAgeMs());
         return query.peerSite().equals(table.getScope().site())
-                ? new TargetDescriber(reading, summary.inexactCommits)
+                ? new TargetDescriber(reading, summary.inexactCommits, queryStartNanos)
                         .describeGroup(findAgesMs(group), query.request().hasGroup())
                 : new SourceDescriber(reading, query.peerSite())
                         .describeGroup(query.request().getSeededTopicsList());

@@ -36,8 +36,10 @@ final class TargetDescriber {
     private final GroupSummary.Builder summary;
     private final MirrorScope scope;
     private final OffsetTranslator offsets;
+    private final long queryStartNanos;
 
-    TargetDescriber(GroupReading reading, InexactCommits inexactCommits) {
+    TargetDescriber(GroupReading reading, InexactCommits inexactCommits, long queryStartNanos) {
+        this.queryStartNanos = queryStartNanos;
         this.inexactCommits = inexactCommits;
         this.reading = reading;
         subscription = new SubscriptionDescriber(reading);
@@ -142,7 +144,7 @@ final class TargetDescriber {
             raisedPositions.add(described);
         }
         Checkpoint current = row.current();
-        if (current != null) {
+        if (current != null && row.position().checkpoints.size() > 1) {
             countRewoundRecords(row, current);
         }
         if (current != null && row.isCommit()) {
@@ -244,7 +246,7 @@ final class TargetDescriber {
     }
 
     private void inspectLog(TopicPartition partition, long committedOffset) {
-        long startOffset = offsets.findLogStart(partition);
+        long startOffset = offsets.findLogStart(partition, queryStartNanos);
         if (startOffset < 0) {
             summary.setLookupPending(true);
         } else if (committedOffset < startOffset) {
@@ -273,7 +275,7 @@ final class TargetDescriber {
                 && scope.includesPartition(row.getPartition())
                 && reading.resolveLookup(Optional.ofNullable(offsets.toLocal(row.getPartition(), start))
                         // This also refreshes the cached log start, on which the translation depends.
-                        .filter(local -> offsets.findLogStart(row.getPartition()) >= 0)
+                        .filter(local -> offsets.findLogStart(row.getPartition(), queryStartNanos) >= 0)
                         .map(local -> local.kind() == LocalPosition.Kind.RAISED));
     }
 

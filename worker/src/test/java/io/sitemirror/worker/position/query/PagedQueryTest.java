@@ -80,6 +80,21 @@ class PagedQueryTest {
                 .isFalse();
     }
 
+    @Test
+    void pagesAcceptTheLogStartsThatTheFirstRequestHasLookedUp() throws Exception {
+        List<Long> agesMs = new ArrayList<>();
+
+        queryPages(PositionsRequest.getDefaultInstance(), request -> {
+            agesMs.add(request.getQueryAgeMs());
+            return PositionsResponse.newBuilder()
+                    .addAllRequiredPageCounts(request.getPageCount() < 2 ? List.of(2) : List.of())
+                    .build();
+        });
+
+        assertThat(agesMs).hasSize(3).startsWith(0L);
+        assertThat(agesMs.subList(1, 3)).allMatch(ageMs -> ageMs > 0);
+    }
+
     private static PositionsResponse queryPages(PositionsRequest request, PagedQuery.Sender sender)
             throws IOException, InterruptedException {
         return new PagedQuery(sender, PollingClock.SYSTEM, Runnable::run).queryAllPages(request);
