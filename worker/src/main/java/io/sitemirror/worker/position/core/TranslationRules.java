@@ -42,6 +42,7 @@ final class TranslationRules {
                 Flag.RESET_DUE,
                 Flag.UNVERIFIED,
                 Flag.DELETED_ELSEWHERE,
+                Flag.REPLAY_CHECKED,
                 Flag.RESTARTED);
         // After a seed, the first commit must still show that the group has not read the former topic.
         position.setFlag(Flag.TOPIC_REPLACED, position.hasFlag(Flag.TOPIC_REPLACED) && position.checkpoints.isEmpty());

@@ -61,6 +61,20 @@ class GroupMachineTest {
     }
 
     @Test
+    void formerSiteOfAClampedRunReturnsToTheFastPath() {
+        int index = east.group.findIndex(FIRST);
+        Position position = east.group.readPosition(index);
+        position.setFlag(Position.Flag.REPLAY_CHECKED, true);
+        east.applyEvent(new GroupEvent.PositionLoaded(position));
+
+        north.commitOffset(FIRST, 150);
+        mesh.advanceSeconds(10);
+
+        FastPath.prepare(east.group, index, east.log);
+        assertThat(FastPath.canAdvance(east.group, index, east.log.getCurrentTimeMs())).isTrue();
+    }
+
+    @Test
     void concurrentRewindsEndAtTheLowest() {
         mesh.isolateSite(harbor);
         harbor.resetOffset(FIRST, 30);
