@@ -139,7 +139,23 @@ The target of 100,000 seeds is missed: the shared cores ran about 20 seeds per s
 | `HistorySimulation` | 11eea005 | 0 to 699 | 0 | |
 | The same with four episodes | b37a3980 | 5,000 to 6,199 | 15 | 11 `NO_SKIP`, 2 `REWIND_KEPT`, 1 `FAILOVER_SUCCESS`, 1 `BOUNDED_REPEATS` |
 
-No `PositionSimulation` seed of these searches skipped a record or had a false success. Each seed is counted by its first violation.
+Later searches, after the [changes to gaps](position-gaps.md):
+
+| Search | Code | Seeds | Failed | Violations |
+|---|---|---|---|---|
+| `HistorySimulation`, four episodes | 191fbe13 | 200,000 to 201,999 | 0 | |
+| `PositionSimulation` | c2ff6a46 | 300,000 to 311,999 | 26 | No skip or false success. 14 `REPORTED_AGE`, 11 `STATE_ISOLATION`, 3 `BOUNDED_REPEATS`, 2 `NO_FALSE_CONFLICT` and 1 `REWIND_KEPT`; a seed can have several. |
+
+| Seeds | Cause |
+|---|---|
+| 302994, the lost rewind | The state partition had no leader until all workers died, and the commits were then compacted. The last one counts as a start, and the reported conflict keeps the rewind from the other sites. |
+| 307058 | A regained run without a start ID conflicted, after an early rewind was repeated. Both are fixed. |
+| 300724, 300764 | A client keeps its first leader epoch |
+| 303610 | A site without state cannot explain a translated rewind, and repeats |
+| 306176 | A site without state withholds its exports. Exporting them at once loses the rewind of `rewindOfATranslationIsNoConflictAfterTheLossOfTheState`. |
+| The other 20 | Not traced to a cause |
+
+No `PositionSimulation` seed of the earlier searches skipped a record or had a false success. Each seed is counted by its first violation.
 
 | Seeds | Cause |
 |---|---|
@@ -164,8 +180,7 @@ so they are the candidates for a removal, each after a seed search of its own:
 - the equal progress in `ImportRules.regainCheckpoint`;
 - `followsOwner`, `joinRelatedLineages`, and `translatable` in `TranslationRules.discardLog`.
 
-The attribution of failed tests to rules is by their names. The larger saving is in gaps: with a history ID on each gap, `GapFinder`,
-`ConvertedCommit` and `GapSearch` would need no rule on leader epochs.
+The attribution of failed tests to rules is by their names. A history ID on each gap would [not remove](position-gaps.md#options) the rules on leader epochs.
 
 ### Speed
 

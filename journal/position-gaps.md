@@ -46,3 +46,8 @@ A running consumer that commits between a deletion and the next sample of the lo
 |---|---|
 | Look up the log start after each commit | No commit stays on the fast path, and each waits for a request |
 | Remember the commit at the previous sample, and add the gap afterwards | An application that purges after each commit has the same samples, and would hold all other sites for good |
+
+## A history ID that arrives after its sync
+
+In history seed 100452, a copy's map named the ID of a restore before its entry had been read. Leader epochs then decided, and a position in the lost history passed seven replaced records for 1.5 s.
+Such a copy now keeps its offsets until it has the entry. Identifying the copy's end by the head of the history was tried first, and changed nothing in that seed.

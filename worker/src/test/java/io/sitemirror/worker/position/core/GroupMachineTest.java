@@ -71,7 +71,8 @@ class GroupMachineTest {
         mesh.advanceSeconds(10);
 
         FastPath.prepare(east.group, index, east.log);
-        assertThat(FastPath.canAdvance(east.group, index, east.log.getCurrentTimeMs())).isTrue();
+        assertThat(FastPath.canAdvance(east.group, index, east.log.getCurrentTimeMs()))
+                .isTrue();
     }
 
     @Test
