@@ -87,12 +87,18 @@ public final class ConnectionPool {
         broker.waitingRequests
                 .computeIfAbsent(key, unused -> new ArrayDeque<>())
                 .add(sender);
+        broker.requestCount++;
         broker.startRequests();
     }
 
-    /** Returns whether a key that has a connection would get another. */
-    public boolean hasIdleConnection(int brokerId) {
-        return getConnections(brokerId).hasUnreservedConnection();
+    /** Returns whether a key that has a connection would get another, at once or in a burst. */
+    public boolean hasSpareConnection(int brokerId) {
+        return getConnections(brokerId).hasSpareConnection();
+    }
+
+    /** A sixth is reserved for keys without a connection, so that one stalled key cannot take all. */
+    private static int countUnreserved(int connectionCount) {
+        return connectionCount - connectionCount / 6;
     }
 
     private BrokerConnections getConnections(int brokerId) {
@@ -107,6 +113,9 @@ public final class ConnectionPool {
         private @Nullable Cancellable growthTimer;
         private Cancellable burstTimer = () -> {};
 
+        /** The requests that wait or have a connection. */
+        private int requestCount;
+
         /** Zero outside a burst. */
         private int burstCount;
 
@@ -114,9 +123,8 @@ public final class ConnectionPool {
             this.brokerId = brokerId;
         }
 
-        /** A sixth is reserved for keys without a connection, so that one stalled key cannot take all. */
-        boolean hasUnreservedConnection() {
-            return getIdleCount() > getCount() / 6;
+        boolean hasSpareConnection() {
+            return requestCount < countUnreserved(Math.max(getCount(), connections.getBurstCount(brokerId)));
         }
 
         void startRequests() {
@@ -165,7 +173,7 @@ public final class ConnectionPool {
                     return key;
                 }
             }
-            return hasUnreservedConnection()
+            return busyIndexes.cardinality() < countUnreserved(getCount())
                     ? waitingRequests.keySet().iterator().next()
                     : null;
         }
@@ -181,6 +189,7 @@ public final class ConnectionPool {
             busyCountsByKey.merge(key, 1, Integer::sum);
             sender.accept(new Lease(range.getFirstIndex() + index, () -> {
                 busyIndexes.clear(index);
+                requestCount--;
                 busyCountsByKey.computeIfPresent(key, (unused, count) -> count == 1 ? null : count - 1);
                 startRequests();
             }));

@@ -42,6 +42,20 @@ class ConnectionPoolTest {
     }
 
     @Test
+    void senderThatWaitsForSpareConnectionsStartsAFullBurst() {
+        limitsHigh = true;
+        ConnectionPool pool = createPool(ConnectionRange.GROUP_WRITE);
+        List<ConnectionPool.Lease> leases = new ArrayList<>();
+        while (pool.hasSpareConnection(1)) {
+            pool.acquireConnection(1, "shard", leases::add);
+        }
+
+        clock.advanceTime(Duration.ofMillis(400));
+
+        assertThat(leases).hasSize(128 - 128 / 6);
+    }
+
+    @Test
     void shortQueueAndLowLimitsAddNoConnection() {
         limitsHigh = true;
         ConnectionPool pool = createPool(ConnectionRange.GROUP_WRITE);
@@ -50,9 +64,9 @@ class ConnectionPoolTest {
         clock.advanceTime(Duration.ofMillis(90));
         leases.get(0).release().run();
         clock.advanceTime(Duration.ofSeconds(1));
-        assertThat(pool.hasIdleConnection(1)).isFalse();
 
         limitsHigh = false;
+        assertThat(pool.hasSpareConnection(1)).isFalse();
         pool.acquireConnection(1, "queued", leases::add);
         clock.advanceTime(Duration.ofSeconds(1));
         assertThat(leases).hasSize(13);

@@ -247,7 +247,7 @@ final class SimulatedGroupCoordinator {
         }
 
         @Override
-        public boolean hasIdleConnection(String routingGroup) {
+        public boolean hasSpareConnection(String routingGroup) {
             return busyUntilNanos <= clock.getNanoTime();
         }
 

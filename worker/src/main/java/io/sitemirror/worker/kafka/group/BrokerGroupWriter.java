@@ -104,8 +104,8 @@ public final class BrokerGroupWriter implements GroupWriter {
     }
 
     @Override
-    public boolean hasIdleConnection(String routingGroup) {
-        return commitPool.hasIdleConnection(coordinators.getCoordinatorId(routingGroup));
+    public boolean hasSpareConnection(String routingGroup) {
+        return commitPool.hasSpareConnection(coordinators.getCoordinatorId(routingGroup));
     }
 
     @Override

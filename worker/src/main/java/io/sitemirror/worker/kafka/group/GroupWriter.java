@@ -31,8 +31,8 @@ public interface GroupWriter {
             Consumer<Map<TopicPartition, KafkaException>> onResult,
             Consumer<KafkaException> onFailure);
 
-    /** Returns whether a commit to the coordinator of {@code routingGroup} would not queue behind another request. */
-    boolean hasIdleConnection(String routingGroup);
+    /** Returns whether a commit to the coordinator of {@code routingGroup} would find a connection that is idle or can be added. */
+    boolean hasSpareConnection(String routingGroup);
 
     /** Commits {@code metadata} with offset 0, outside a transaction, for a group without members. */
     void commitMetadata(

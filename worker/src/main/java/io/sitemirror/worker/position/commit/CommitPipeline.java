@@ -24,7 +24,7 @@ final class CommitPipeline {
     /** Each concurrent request needs a connection, so a fast broker gets them over about this time. */
     private static final long SEND_DURATION_NANOS = Duration.ofMillis(40).toNanos();
 
-    /** Beyond this, a request is sent only if it need not queue behind another. */
+    /** Beyond this, a request is sent only if a connection is idle or can be added. */
     private static final int MAX_QUEUED_REQUESTS = 32;
 
     record Request(String group, Map<TopicPartition, OffsetAndMetadata> offsets) {}
@@ -111,6 +111,6 @@ final class CommitPipeline {
         return context.commitScheduler().getNanoTime() - firstAppendNanos <= SEND_TIMEOUT_NANOS
                 && pendingRequestCount <= requests.size() * latencyNanos / SEND_DURATION_NANOS
                 && (pendingRequestCount < MAX_QUEUED_REQUESTS
-                        || context.commitWriter().hasIdleConnection(routingGroup));
+                        || context.commitWriter().hasSpareConnection(routingGroup));
     }
 }

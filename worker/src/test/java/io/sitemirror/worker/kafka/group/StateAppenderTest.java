@@ -29,7 +29,7 @@ class StateAppenderTest {
             eventLoop.execute(() -> {
                 ConnectionPool pool = new ConnectionPool(ConnectionRange.PRODUCE, eventLoop);
                 List<ConnectionPool.Lease> leases = new ArrayList<>();
-                while (pool.hasIdleConnection(0)) {
+                while (pool.hasSpareConnection(0)) {
                     pool.acquireConnection(0, leases.size(), leases::add);
                 }
                 StateAppender appender = new StateAppender(eventLoop, pool);
