@@ -1,8 +1,10 @@
 package io.sitemirror.gateway.api;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.sitemirror.gateway.log.FetchCursor;
+import io.sitemirror.gateway.log.FetchedPartition;
 import io.sitemirror.gateway.log.PartitionLog;
 import io.sitemirror.gateway.log.UnmappedRecordException;
 import io.sitemirror.gateway.numbering.VirtualOffsets;
@@ -24,10 +26,7 @@ import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
 import org.apache.kafka.common.message.FetchResponseData;
-import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
-import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.requests.FetchMetadata;
 import org.jspecify.annotations.Nullable;
 
@@ -37,9 +36,6 @@ import org.jspecify.annotations.Nullable;
  * yet gets an empty result, and does not delay the others.
  */
 final class FetchHandler {
-    /** The first version with topic IDs. */
-    private static final int LOCAL_VERSION = 13;
-
     private static final int MAX_LOCAL_BYTES = 8 << 20;
     /** Rebuilt batches can exceed their input. Partitions beyond this size are fetched again. */
     private static final int MAX_OUTPUT_BYTES = 2 * MAX_LOCAL_BYTES;
@@ -51,17 +47,46 @@ final class FetchHandler {
     private static final int LOOKUP_WAIT_MS = 50;
 
     /** A requested partition that exists at this broker. */
-    private record Read(PartitionReader reader, FetchRun run, FetchPartition request, PartitionData result) {}
+    private record Read(Progress progress, PartitionReader reader, FetchPartition request, FetchedPartition result)
+            implements LocalFetchRequest.Partition {
+        @Override
+        public PartitionLog getLog() {
+            return reader.getLog();
+        }
+
+        @Override
+        public long getLocalOffset() {
+            return requireNonNull(reader.findCursor()).getLocalOffset();
+        }
+
+        @Override
+        public int getMaxBytes() {
+            return request.partitionMaxBytes();
+        }
+    }
 
     private record LogId(Uuid topicId, int partition) {}
 
     /** This connection's progress in one local partition. */
-    private record Progress(String clientId, FetchRun run, PartitionReader reader) {}
+    private static final class Progress {
+        final String clientId;
+        final FetchRun run;
+        PartitionReader reader;
+        /** The number of the last request that has sent the partition to the broker. A request can name it twice. */
+        long sentFetchNumber;
+
+        Progress(String clientId, FetchRun run, PartitionReader reader) {
+            this.clientId = clientId;
+            this.run = run;
+            this.reader = reader;
+        }
+    }
 
     private final Map<TopicPartition, Progress> progressByPartition = new HashMap<>();
     private final SessionContext context;
     private final TopicAccess access;
     private final Set<TopicPartition> outOfRangePartitions;
+    private long fetchCount;
     private boolean closed;
 
     /** {@code outOfRangePartitions} gets the local partitions whose reset on this connection must pass no record. */
@@ -76,24 +101,29 @@ final class FetchHandler {
             return completedFuture(request.createReply(
                     new FetchResponseData().setErrorCode(Errors.FETCH_SESSION_ID_NOT_FOUND.code())));
         }
-        return access.checkTopics(request, body.topics(), FetchTopic::topic)
-                .thenCompose(errors -> new Fetch(request, body).start(errors));
+        CompletableFuture<Map<String, Errors>> check = access.checkTopics(request, body.topics(), FetchTopic::topic);
+        Fetch fetch = new Fetch(request, body);
+        return check.isDone() && !check.isCompletedExceptionally()
+                ? fetch.start(check.join())
+                : check.thenCompose(fetch::start);
     }
 
     void close() {
         closed = true;
         progressByPartition.forEach((partition, progress) ->
-                context.site().clientPositions().removeRun(progress.clientId(), partition, progress.run()));
+                context.site().clientPositions().removeRun(progress.clientId, partition, progress.run));
         progressByPartition.clear();
     }
 
     /** The state of one request. */
     private final class Fetch {
-        private final FetchResponseData response = new FetchResponseData();
+        private final long number = ++fetchCount;
+        private final List<FetchedPartition> results = new ArrayList<>();
         private final List<Read> reads = new ArrayList<>();
-        private final Map<LogId, Read> sentReads = new HashMap<>();
+        private final List<Read> sentReads = new ArrayList<>();
         private final Request request;
         private final FetchRequestData body;
+        private @Nullable Map<LogId, Read> sentReadsByLog;
         private int waitMs;
 
         Fetch(Request request, FetchRequestData body) {
@@ -104,20 +134,16 @@ final class FetchHandler {
 
         CompletableFuture<Reply> start(Map<String, Errors> topicErrors) {
             for (FetchTopic topic : body.topics()) {
-                FetchableTopicResponse topicResult = new FetchableTopicResponse().setTopic(topic.topic());
-                response.responses().add(topicResult);
+                Errors topicError = topicErrors.get(topic.topic());
                 for (FetchPartition partition : topic.partitions()) {
-                    PartitionData result = new PartitionData()
-                            .setPartitionIndex(partition.partition())
-                            .setHighWatermark(-1)
-                            .setRecords(MemoryRecords.EMPTY);
-                    topicResult.partitions().add(result);
-                    addPartition(topic.topic(), partition, result, topicErrors.get(topic.topic()));
+                    FetchedPartition result = new FetchedPartition();
+                    results.add(result);
+                    addPartition(topic.topic(), partition, result, topicError);
                 }
             }
             List<CompletableFuture<?>> lookups = new ArrayList<>();
             for (Read read : reads) {
-                if (!read.reader().getLookup().isDone()) {
+                if (!read.reader().isLookupDone()) {
                     lookups.add(read.reader().getLookup());
                 }
             }
@@ -127,7 +153,7 @@ final class FetchHandler {
         }
 
         private void addPartition(
-                String topic, FetchPartition partition, PartitionData result, @Nullable Errors topicError) {
+                String topic, FetchPartition partition, FetchedPartition result, @Nullable Errors topicError) {
             PartitionLog log = context.getPartitions().findLog(topic, partition.partition());
             long position = partition.fetchOffset();
             if (closed) {
@@ -138,9 +164,9 @@ final class FetchHandler {
             } else if (position < 0) {
                 setError(result, Errors.OFFSET_OUT_OF_RANGE);
             } else if (log == null && context.brokerId() == SessionContext.ANY_BROKER) {
-                result.setHighWatermark(position)
-                        .setLastStableOffset(position)
-                        .setLogStartOffset(VirtualOffsets.BEGINNING);
+                result.highWatermark = position;
+                result.lastStableOffset = position;
+                result.logStartOffset = VirtualOffsets.BEGINNING;
             } else if (log == null || log.getLeaderId() != context.brokerId() || log.getLeaderId() < 0) {
                 context.getPartitions().refreshMetadata();
                 setError(result, Errors.NOT_LEADER_OR_FOLLOWER);
@@ -149,46 +175,43 @@ final class FetchHandler {
             }
         }
 
-        private void addRead(String topic, PartitionLog log, FetchPartition partition, PartitionData result) {
+        private void addRead(String topic, PartitionLog log, FetchPartition partition, FetchedPartition result) {
             String clientId = request.header().clientId();
             TopicPartition key = log.getPartition().topicPartition();
             long position = partition.fetchOffset();
             Progress progress = progressByPartition.get(key);
-            if (progress == null || progress.reader().needsSuccessor(log, position)) {
+            if (progress == null || progress.reader.needsSuccessor(log, position)) {
                 context.site()
                         .resets()
                         .recordSeek(clientId, new TopicPartition(topic, partition.partition()), position);
-                progress = progress == null
-                        ? new Progress(
-                                clientId,
-                                context.site().clientPositions().addRun(clientId, key, position),
-                                new PartitionReader(context, log, position, null))
-                        : new Progress(
-                                progress.clientId(),
-                                progress.run(),
-                                new PartitionReader(context, log, position, progress.reader()));
-                progressByPartition.put(key, progress);
+                if (progress == null) {
+                    progress = new Progress(
+                            clientId,
+                            context.site().clientPositions().addRun(clientId, key, position),
+                            new PartitionReader(context, log, position, null));
+                    progressByPartition.put(key, progress);
+                } else {
+                    progress.reader = new PartitionReader(context, log, position, progress.reader);
+                }
             }
-            long rewindPosition = progress.run().recordFetch(position);
+            long rewindPosition = progress.run.recordFetch(position);
             if (rewindPosition != FetchRun.NO_REWIND
                     && context.site()
                             .resets()
                             .addReset(clientId, new TopicPartition(topic, partition.partition()), rewindPosition)) {
                 outOfRangePartitions.add(key);
                 setError(result, Errors.OFFSET_OUT_OF_RANGE);
-            } else if (progress.reader().isAt(log, position)) {
-                reads.add(new Read(progress.reader(), progress.run(), partition, result));
+            } else if (progress.reader.isAt(log, position)) {
+                reads.add(new Read(progress, progress.reader, partition, result));
             } else {
                 shortenWait();
             }
         }
 
         private CompletableFuture<Reply> sendLocalRequest() {
-            List<FetchTopic> topics = new ArrayList<>(1);
             for (Read read : reads) {
                 FetchCursor cursor = read.reader().findCursor();
-                PartitionLog log = read.reader().getLog();
-                TopicIdPartition local = log.getPartition();
+                TopicIdPartition local = read.getLog().getPartition();
                 if (cursor != null && !outOfRangePartitions.isEmpty()) {
                     outOfRangePartitions.remove(local.topicPartition());
                 }
@@ -202,65 +225,73 @@ final class FetchHandler {
                     setError(read.result(), Errors.OFFSET_OUT_OF_RANGE);
                 } else if (cursor == null) {
                     shortenWait();
-                } else if (sentReads.putIfAbsent(new LogId(local.topicId(), local.partition()), read) == null) {
-                    // The client's order is kept, because it decides which partitions get the response's bytes.
-                    if (topics.isEmpty()
-                            || !topics.get(topics.size() - 1).topicId().equals(local.topicId())) {
-                        topics.add(new FetchTopic().setTopic(local.topic()).setTopicId(local.topicId()));
-                    }
-                    topics.get(topics.size() - 1)
-                            .partitions()
-                            .add(new FetchPartition()
-                                    .setPartition(local.partition())
-                                    .setCurrentLeaderEpoch(log.getLeaderEpoch())
-                                    .setFetchOffset(cursor.getLocalOffset())
-                                    .setPartitionMaxBytes(read.request().partitionMaxBytes()));
+                } else if (read.progress().sentFetchNumber != number) {
+                    read.progress().sentFetchNumber = number;
+                    sentReads.add(read);
                 }
             }
-            if (topics.isEmpty()) {
+            if (sentReads.isEmpty()) {
                 return context.awaitDelay(Math.min(waitMs, MAX_PLACEHOLDER_WAIT_MS))
-                        .thenApply(unused -> request.createReply(response));
+                        .thenApply(unused -> request.createReply(new VirtualFetchResponse(body.topics(), results, 0)));
             }
-            FetchRequestData localRequest = new FetchRequestData()
-                    .setMaxWaitMs(waitMs)
-                    .setMinBytes(Math.min(body.minBytes(), MAX_LOCAL_BYTES))
-                    .setMaxBytes(Math.min(body.maxBytes(), MAX_LOCAL_BYTES))
-                    .setIsolationLevel(body.isolationLevel())
-                    .setTopics(topics);
+            LocalFetchRequest localRequest = new LocalFetchRequest(
+                    waitMs,
+                    Math.min(body.minBytes(), MAX_LOCAL_BYTES),
+                    Math.min(body.maxBytes(), MAX_LOCAL_BYTES),
+                    body.isolationLevel(),
+                    sentReads);
             return context.broker()
-                    .<FetchResponseData>sendRetainedRequest(
-                            localRequest, LOCAL_VERSION, request.header().clientId())
+                    .sendRetainedRequest(
+                            localRequest,
+                            LocalFetchRequest.VERSION,
+                            request.header().clientId())
                     .thenApply(this::convertResponse);
         }
 
-        private Reply convertResponse(BrokerChannel.Response<FetchResponseData> local) {
+        private Reply convertResponse(BrokerChannel.Response response) {
             try {
-                if (local.body().errorCode() != Errors.NONE.code()) {
-                    throw Errors.forCode(local.body().errorCode()).exception();
-                }
+                LocalFetchResponse local = new LocalFetchResponse(response.body());
                 long outputBytes = 0;
-                for (FetchableTopicResponse topic : local.body().responses()) {
-
-                    for (PartitionData partition : topic.partitions()) {
-                        Read read = sentReads.get(new LogId(topic.topicId(), partition.partitionIndex()));
-                        if (read != null && outputBytes < MAX_OUTPUT_BYTES) {
-                            convertPartition(read, partition);
-                            outputBytes += read.result().records().sizeInBytes();
-                        }
+                for (int index = 0; outputBytes < MAX_OUTPUT_BYTES && local.advance(); index++) {
+                    Read read = findSentRead(index, local.getTopicId(), local.getPartitionIndex());
+                    if (read != null) {
+                        convertPartition(read, local.getPartition());
+                        outputBytes += read.result().records.limit();
                     }
                 }
                 return new Reply(
-                        response.setThrottleTimeMs(local.body().throttleTimeMs()), request.getVersion(), local.frame());
+                        new VirtualFetchResponse(body.topics(), results, local.getThrottleTimeMs()),
+                        request.getVersion(),
+                        response.frame());
             } catch (RuntimeException e) {
-                local.frame().release();
+                response.frame().release();
                 throw e;
             }
         }
 
-        private void convertPartition(Read read, PartitionData local) {
-            PartitionLog log = read.reader().getLog();
+        /** A broker answers in the request's order, except that it moves unknown and denied partitions to the end. */
+        private @Nullable Read findSentRead(int expectedIndex, Uuid topicId, int partition) {
+            if (expectedIndex < sentReads.size()) {
+                TopicIdPartition expected =
+                        sentReads.get(expectedIndex).getLog().getPartition();
+                if (expected.partition() == partition && expected.topicId().equals(topicId)) {
+                    return sentReads.get(expectedIndex);
+                }
+            }
+            if (sentReadsByLog == null) {
+                sentReadsByLog = new HashMap<>();
+                for (Read read : sentReads) {
+                    TopicIdPartition local = read.getLog().getPartition();
+                    sentReadsByLog.put(new LogId(local.topicId(), local.partition()), read);
+                }
+            }
+            return sentReadsByLog.get(new LogId(topicId, partition));
+        }
+
+        private void convertPartition(Read read, FetchedPartition local) {
+            PartitionLog log = read.getLog();
             FetchCursor cursor = read.reader().findCursor();
-            Errors error = Errors.forCode(local.errorCode());
+            Errors error = local.errorCode == Errors.NONE.code() ? Errors.NONE : Errors.forCode(local.errorCode);
             if (error == Errors.OFFSET_OUT_OF_RANGE) {
                 // The next lookup tells whether records were deleted, or only markers.
                 log.invalidate();
@@ -276,7 +307,7 @@ final class FetchHandler {
                 try {
                     cursor.rewritePartition(local, read.result());
                     read.reader().markDelivered();
-                    read.run().advanceTo(cursor.getPosition());
+                    read.progress().run.advanceTo(cursor.getPosition());
                 } catch (UnmappedRecordException e) {
                     // The first record of each leader epoch is unknown until the next reader has asked the workers.
                     if (!e.isRetriable() || read.reader().followsFailure()) {
@@ -289,8 +320,8 @@ final class FetchHandler {
         }
 
         /** An error is reported without the full wait. Some wait remains, because clients retry at once. */
-        private void setError(PartitionData result, Errors error) {
-            result.setErrorCode(error.code());
+        private void setError(FetchedPartition result, Errors error) {
+            result.errorCode = error.code();
             shortenWait();
         }
 

@@ -39,6 +39,11 @@ final class PartitionReader {
         return lookup;
     }
 
+    /** A cursor implies the answer, which spares each idle partition of a fetch a cache miss. */
+    boolean isLookupDone() {
+        return cursor != null || lookup.isDone();
+    }
+
     /** Returns whether a fetch at {@code position} of {@code currentLog} continues where this reader is. */
     boolean isAt(PartitionLog currentLog, long position) {
         return log == currentLog && position == (cursor == null ? initialPosition : cursor.getPosition());
@@ -46,7 +51,7 @@ final class PartitionReader {
 
     /** A reader is kept during its lookup and for a while after a failure, which bounds the lookups that a client causes. */
     boolean needsSuccessor(PartitionLog currentLog, long position) {
-        return lookup.isDone() && (failed ? System.nanoTime() - retryTimeNanos >= 0 : !isAt(currentLog, position));
+        return isLookupDone() && (failed ? System.nanoTime() - retryTimeNanos >= 0 : !isAt(currentLog, position));
     }
 
     /** Returns whether the previous reader has failed, and no fetch has succeeded since. */

@@ -6,8 +6,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
-import org.apache.kafka.common.message.FetchResponseData.PartitionData;
-import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.jspecify.annotations.Nullable;
 
@@ -46,11 +44,22 @@ public final class FetchCursor {
      *
      * @throws UnmappedRecordException if no record precedes the one without a virtual offset
      */
-    public void rewritePartition(PartitionData partition, PartitionData result) {
-        ByteBuffer input =
-                partition.records() instanceof MemoryRecords records ? records.buffer() : ByteBuffer.allocate(0);
+    public void rewritePartition(FetchedPartition partition, FetchedPartition result) {
+        if (partition.records.hasRemaining()) {
+            rewriteRecords(partition, result);
+        } else {
+            result.abortedTransactions = partition.abortedTransactions == null ? null : List.of();
+        }
+        // Relative to the position, the watermarks give the consumer its lag in records, also across leader epochs.
+        result.logStartOffset = VirtualOffsets.BEGINNING;
+        result.highWatermark = position + Math.max(0, partition.highWatermark - localOffset);
+        result.lastStableOffset = position + Math.max(0, partition.lastStableOffset - localOffset);
+    }
+
+    private void rewriteRecords(FetchedPartition partition, FetchedPartition result) {
+        ByteBuffer input = partition.records;
         Output output = new Output(input);
-        AbortedTransactions transactions = new AbortedTransactions(partition.abortedTransactions());
+        AbortedTransactions transactions = new AbortedTransactions(partition.abortedTransactions);
         int index = 0;
         for (ByteBuffer batch = RecordBatches.sliceBatch(input, 0);
                 batch != null && output.size - MAX_GROWTH_BYTES < input.limit();
@@ -65,12 +74,8 @@ public final class FetchCursor {
             }
             index += batch.limit();
         }
-        // Relative to the position, the watermarks give the consumer its lag in records, also across leader epochs.
-        result.setRecords(MemoryRecords.readableRecords(output.toBuffer()))
-                .setAbortedTransactions(transactions.converted)
-                .setLogStartOffset(VirtualOffsets.BEGINNING)
-                .setHighWatermark(position + Math.max(0, partition.highWatermark() - localOffset))
-                .setLastStableOffset(position + Math.max(0, partition.lastStableOffset() - localOffset));
+        result.records = output.toBuffer();
+        result.abortedTransactions = transactions.converted;
     }
 
     private void rewriteBatch(ByteBuffer batch, int index, Output output, AbortedTransactions transactions) {

@@ -3,18 +3,15 @@ package io.sitemirror.gateway.transport;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
 import io.sitemirror.gateway.monitoring.CloseReason;
-import io.sitemirror.worker.http.Response;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
-import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.message.ResponseHeaderData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -23,8 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Matches a broker's responses to the requests. Any failure closes the connection and fails all requests. */
 final class BrokerConnection extends ChannelInboundHandlerAdapter implements BrokerChannel {
-    private record Call(
-            ApiKeys api, short version, int correlationId, CompletableFuture<Response<ApiMessage>> result) {}
+    private record Call(ApiKeys api, short version, int correlationId, CompletableFuture<Response> result) {}
 
     private final ArrayDeque<Call> calls = new ArrayDeque<>(2);
     private final Channel channel;
@@ -40,23 +36,23 @@ final class BrokerConnection extends ChannelInboundHandlerAdapter implements Bro
     }
 
     @Override
-    @SuppressWarnings("unchecked") // The API key determines the response type.
-    public <T extends ApiMessage> CompletableFuture<Response<T>> sendRetainedRequest(
-            ApiMessage request, int version, String clientId) {
+    public CompletableFuture<Response> sendRetainedRequest(ApiMessage request, int version, String clientId) {
         if (!channel.isActive()) {
             return failedFuture(createCloseException());
         }
         Call call = new Call(
                 ApiKeys.forId(request.apiKey()), (short) version, nextCorrelationId, new CompletableFuture<>());
-        ChannelFuture write = writeRequest(request, call.version(), clientId);
+        // A failed write reaches exceptionCaught.
+        writeRequest(call.api(), request, call.version(), clientId, channel.voidPromise());
         calls.add(call);
-        write.addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
-        return (CompletableFuture<Response<T>>) (CompletableFuture<?>) call.result();
+        return call.result();
     }
 
     @Override
     public CompletableFuture<Void> sendOneWayRequest(ApiMessage request, int version, String clientId) {
-        return EventLoops.toFuture(writeRequest(request, (short) version, clientId));
+        ChannelPromise write = channel.newPromise();
+        writeRequest(ApiKeys.forId(request.apiKey()), request, (short) version, clientId, write);
+        return EventLoops.toFuture(write);
     }
 
     @Override
@@ -73,15 +69,15 @@ final class BrokerConnection extends ChannelInboundHandlerAdapter implements Bro
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
         Frame frame = (Frame) message;
-        ApiMessage body;
+        ByteBuffer body = frame.getContent().nioBuffer();
         try {
-            body = parseResponse(calls.element(), frame.getContent().nioBuffer());
+            readHeader(calls.element(), body);
         } catch (RuntimeException e) {
             frame.release();
             exceptionCaught(context, e);
             return;
         }
-        calls.remove().result().complete(new Response<>(body, frame));
+        calls.remove().result().complete(new Response(body, frame));
     }
 
     @Override
@@ -102,32 +98,18 @@ final class BrokerConnection extends ChannelInboundHandlerAdapter implements Bro
         }
     }
 
-    private ChannelFuture writeRequest(ApiMessage request, short version, String clientId) {
-        RequestHeaderData header = new RequestHeaderData()
-                .setRequestApiKey(request.apiKey())
-                .setRequestApiVersion(version)
-                .setCorrelationId(nextCorrelationId++)
-                .setClientId(clientId);
-        return FrameWriter.writeFrame(
-                channel,
-                header,
-                ApiKeys.forId(request.apiKey()).requestHeaderVersion(version),
-                request,
-                version,
-                size -> {});
+    private void writeRequest(ApiKeys api, ApiMessage request, short version, String clientId, ChannelPromise promise) {
+        FrameWriter.writeRequest(channel, api, nextCorrelationId++, clientId, request, version, promise);
     }
 
-    private static ApiMessage parseResponse(Call call, ByteBuffer buffer) {
-        ByteBufferAccessor input = new ByteBufferAccessor(buffer);
-        int correlationId =
-                new ResponseHeaderData(input, call.api().responseHeaderVersion(call.version())).correlationId();
+    private static void readHeader(Call call, ByteBuffer buffer) {
+        int correlationId = new ResponseHeaderData(
+                        new ByteBufferAccessor(buffer), call.api().responseHeaderVersion(call.version()))
+                .correlationId();
         if (correlationId != call.correlationId()) {
             throw new IllegalStateException("The broker's %s response has the correlation ID %d instead of %d"
                     .formatted(call.api(), correlationId, call.correlationId()));
         }
-        ApiMessage body = call.api().messageType.newResponse();
-        body.read(input, call.version());
-        return body;
     }
 
     private IOException createCloseException() {

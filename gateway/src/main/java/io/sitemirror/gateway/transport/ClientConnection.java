@@ -6,9 +6,9 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
 import io.netty.handler.ssl.NotSslRecordException;
 import io.sitemirror.gateway.monitoring.CloseReason;
 import io.sitemirror.gateway.monitoring.Monitor;
@@ -20,7 +20,6 @@ import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
-import org.apache.kafka.common.message.ResponseHeaderData;
 import org.apache.kafka.common.message.SaslAuthenticateResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
@@ -250,17 +249,14 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
             if (reply.body() == null) {
                 return;
             }
-            ChannelFuture write = exchange.bareToken()
-                    ? writeToken(((SaslAuthenticateResponseData) reply.body()).authBytes())
-                    : FrameWriter.writeFrame(
-                            channel,
-                            new ResponseHeaderData()
-                                    .setCorrelationId(
-                                            exchange.request().header().correlationId()),
-                            exchange.request().getApi().responseHeaderVersion(reply.version()),
-                            reply.body(),
-                            reply.version(),
-                            shared.monitor()::countResponse);
+            ChannelPromise write = channel.newPromise();
+            if (exchange.bareToken()) {
+                writeToken(((SaslAuthenticateResponseData) reply.body()).authBytes(), write);
+            } else {
+                shared.monitor()
+                        .countResponse(FrameWriter.writeResponse(
+                                channel, exchange.request(), reply.body(), reply.version(), write));
+            }
             startedWriteCount++;
             Reply writtenReply = reply;
             write.addListener(unused -> completeWrite(writtenReply, write.cause()));
@@ -275,9 +271,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         }
     }
 
-    private ChannelFuture writeToken(byte[] token) {
-        return channel.writeAndFlush(
-                channel.alloc().ioBuffer().writeInt(token.length).writeBytes(token));
+    private void writeToken(byte[] token, ChannelPromise promise) {
+        channel.writeAndFlush(channel.alloc().ioBuffer().writeInt(token.length).writeBytes(token), promise);
     }
 
     private void completeWrite(Reply reply, @Nullable Throwable failure) {

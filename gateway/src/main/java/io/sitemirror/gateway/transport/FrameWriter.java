@@ -3,12 +3,12 @@ package io.sitemirror.gateway.transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import io.netty.channel.ChannelPromise;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntConsumer;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ObjectSerializationCache;
 import org.apache.kafka.common.protocol.Writable;
@@ -18,45 +18,99 @@ final class FrameWriter implements Writable {
     private static final int MIN_ZERO_COPY_BYTES = 4 << 10;
     private static final int MAX_INITIAL_BYTES = 8 << 10;
 
-    private final Channel channel;
-    private final ByteBuf output;
-    private final List<ByteBuffer> insertedBuffers = new ArrayList<>();
-    private final IntArrayList insertionIndexes = new IntArrayList();
+    /** The frame's length and the longest header, without a client ID. */
+    private static final int HEADER_BYTES = 15;
 
-    private FrameWriter(Channel channel, int size) {
-        this.channel = channel;
-        output = channel.alloc().ioBuffer(Math.min(Integer.BYTES + size, MAX_INITIAL_BYTES));
-        output.writeInt(size);
+    /** {@code buffer} belongs before the byte of the output at {@code index}. */
+    private record Insertion(int index, ByteBuffer buffer) {}
+
+    private final List<Insertion> insertions = new ArrayList<>();
+    private final ByteBuf output;
+    private int insertedBytes;
+
+    private FrameWriter(ByteBuf output) {
+        this.output = output;
     }
 
-    /** Writes and flushes one frame, and passes its size to {@code sizeListener}. If serialization throws, nothing is written. */
-    static ChannelFuture writeFrame(
+    /** Writes and flushes one frame. If serialization throws, nothing is written. */
+    static void writeRequest(
             Channel channel,
-            ApiMessage header,
-            short headerVersion,
+            ApiKeys api,
+            int correlationId,
+            String clientId,
             ApiMessage body,
             short version,
-            IntConsumer sizeListener) {
-        ObjectSerializationCache cache = new ObjectSerializationCache();
-        int size = header.size(cache, headerVersion) + body.size(cache, version);
-        sizeListener.accept(size);
-        FrameWriter writer = new FrameWriter(channel, size);
-        try {
-            header.write(writer, cache, headerVersion);
-            body.write(writer, cache, version);
-        } catch (RuntimeException e) {
-            writer.output.release();
-            throw e;
+            ChannelPromise promise) {
+        byte[] clientIdBytes = clientId.getBytes(StandardCharsets.UTF_8);
+        if (clientIdBytes.length > Short.MAX_VALUE) {
+            throw new IllegalArgumentException("A client ID has " + clientIdBytes.length + " bytes");
         }
-        return writer.sendOutput();
+        FrameWriter writer = startFrame(channel, clientIdBytes.length, body);
+        writer.output
+                .writeShort(api.id)
+                .writeShort(version)
+                .writeInt(correlationId)
+                .writeShort(clientIdBytes.length)
+                .writeBytes(clientIdBytes);
+        writer.finishFrame(channel, api.requestHeaderVersion(version) >= 2, body, version, promise);
     }
 
-    private ChannelFuture sendOutput() {
-        for (int index = 0; index < insertedBuffers.size(); index++) {
-            channel.write(output.readRetainedSlice(insertionIndexes.getInt(index) - output.readerIndex()));
-            channel.write(Unpooled.wrappedBuffer(insertedBuffers.get(index)));
+    /** Like {@link #writeRequest}. Returns the frame's length. */
+    static int writeResponse(Channel channel, Request request, ApiMessage body, short version, ChannelPromise promise) {
+        FrameWriter writer = startFrame(channel, 0, body);
+        writer.output.writeInt(request.header().correlationId());
+        return writer.finishFrame(
+                channel, request.getApi().responseHeaderVersion(version) >= 1, body, version, promise);
+    }
+
+    static int computeSize(OutputMessage message, short version) {
+        FrameWriter writer = new FrameWriter(Unpooled.buffer());
+        message.writeFields(writer, version);
+        int size = writer.getSize();
+        writer.output.release();
+        return size;
+    }
+
+    private static FrameWriter startFrame(Channel channel, int clientIdLength, ApiMessage body) {
+        int bodyBytes = body instanceof OutputMessage message ? message.estimateSize() : 0;
+        int capacity = Math.min(HEADER_BYTES + clientIdLength + bodyBytes, MAX_INITIAL_BYTES);
+        return new FrameWriter(channel.alloc().ioBuffer(capacity).writeInt(0));
+    }
+
+    private int finishFrame(
+            Channel channel, boolean flexibleHeader, ApiMessage body, short version, ChannelPromise promise) {
+        try {
+            if (flexibleHeader) {
+                output.writeByte(0); // Tagged fields
+            }
+            writeBody(body, version);
+        } catch (RuntimeException e) {
+            output.release();
+            throw e;
         }
-        return channel.writeAndFlush(output);
+        int length = getSize() - Integer.BYTES;
+        output.setInt(0, length);
+        for (Insertion insertion : insertions) {
+            channel.write(output.readRetainedSlice(insertion.index() - output.readerIndex()));
+            channel.write(Unpooled.wrappedBuffer(insertion.buffer()));
+        }
+        channel.writeAndFlush(output, promise);
+        return length;
+    }
+
+    private void writeBody(ApiMessage body, short version) {
+        if (body instanceof OutputMessage message) {
+            message.writeFields(this, version);
+        } else {
+            // A generated class finds its strings and lengths in the cache, which computing its size fills.
+            ObjectSerializationCache cache = new ObjectSerializationCache();
+            output.ensureWritable(Math.min(body.size(cache, version), MAX_INITIAL_BYTES));
+            body.write(this, cache, version);
+        }
+    }
+
+    private int getSize() {
+        return output.writerIndex() + insertedBytes;
     }
 
     @Override
@@ -64,8 +118,8 @@ final class FrameWriter implements Writable {
         if (buffer.remaining() < MIN_ZERO_COPY_BYTES) {
             output.writeBytes(buffer.duplicate());
         } else {
-            insertedBuffers.add(buffer.slice());
-            insertionIndexes.add(output.writerIndex());
+            insertions.add(new Insertion(output.writerIndex(), buffer.slice()));
+            insertedBytes += buffer.remaining();
         }
     }
 

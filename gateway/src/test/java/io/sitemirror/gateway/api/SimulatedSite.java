@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.util.concurrent.DefaultEventExecutor;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.sitemirror.gateway.log.FetchedPartition;
 import io.sitemirror.gateway.log.LogAccess;
 import io.sitemirror.gateway.log.PartitionLog;
 import io.sitemirror.gateway.log.SearchingLookup;
@@ -23,7 +24,6 @@ import io.sitemirror.gateway.transport.BrokerChannel;
 import io.sitemirror.gateway.transport.Frame;
 import io.sitemirror.gateway.transport.Request;
 import io.sitemirror.worker.config.HostPort;
-import io.sitemirror.worker.http.Response;
 import io.sitemirror.worker.proto.GatewayAnswer;
 import io.sitemirror.worker.proto.GatewayQuery;
 import io.sitemirror.worker.proto.GroupStart;
@@ -87,6 +87,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.protocol.MessageUtil;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.requests.ApiVersionsResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.RequestHeader;
@@ -129,6 +130,7 @@ final class SimulatedSite implements BrokerChannel, Workers, LogAccess {
     long ageMs = 60_000;
     Errors consumerGroupError = Errors.GROUP_ID_NOT_FOUND;
     Errors fetchError = Errors.NONE;
+    boolean reversesFetchResponses;
     boolean authenticated = true;
     boolean mayCommit = true;
     GroupStartQuery lastQuery;
@@ -200,15 +202,14 @@ final class SimulatedSite implements BrokerChannel, Workers, LogAccess {
     }
 
     @Override
-    @SuppressWarnings("unchecked")
-    public <T extends ApiMessage> CompletableFuture<Response<T>> sendRetainedRequest(
-            ApiMessage request, int version, String clientId) {
+    public CompletableFuture<Response> sendRetainedRequest(ApiMessage request, int version, String clientId) {
         ApiMessage received = copyMessage(request, (short) version, ApiMessageType::newRequest);
         requests.add(received);
-        T response = (T) copyMessage(answerRequest(received), (short) version, ApiMessageType::newResponse);
+        ByteBuffer response = MessageUtil.toByteBufferAccessor(answerRequest(received), (short) version)
+                .buffer();
         ByteBuf buffer = Unpooled.buffer(1);
         responseBuffers.add(buffer);
-        return completedFuture(new Response<>(response, new Frame(buffer)));
+        return completedFuture(new Response(response, new Frame(buffer)));
     }
 
     @Override
@@ -356,14 +357,26 @@ final class SimulatedSite implements BrokerChannel, Workers, LogAccess {
         for (FetchTopic topic : request.topics()) {
             SimulatedLog log = topic.topicId().equals(getTopicIds().get("orders")) ? origin : copy;
             PartitionData result = fetchError == Errors.NONE
-                    ? log.fetchPartition(topic.partitions().get(0).fetchOffset())
+                    ? toMessage(log.fetchPartition(topic.partitions().get(0).fetchOffset()))
                     : new PartitionData().setErrorCode(fetchError.code());
             response.responses()
-                    .add(new FetchableTopicResponse()
-                            .setTopicId(topic.topicId())
-                            .setPartitions(List.of(result)));
+                    .add(
+                            reversesFetchResponses ? 0 : response.responses().size(),
+                            new FetchableTopicResponse()
+                                    .setTopicId(topic.topicId())
+                                    .setPartitions(List.of(result)));
         }
         return response;
+    }
+
+    static PartitionData toMessage(FetchedPartition partition) {
+        return new PartitionData()
+                .setErrorCode(partition.errorCode)
+                .setHighWatermark(partition.highWatermark)
+                .setLastStableOffset(partition.lastStableOffset)
+                .setLogStartOffset(partition.logStartOffset)
+                .setAbortedTransactions(partition.abortedTransactions)
+                .setRecords(MemoryRecords.readableRecords(partition.records));
     }
 
     private ListOffsetsResponseData listOffsets(ListOffsetsRequestData request) {

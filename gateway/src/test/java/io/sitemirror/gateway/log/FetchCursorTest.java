@@ -16,7 +16,6 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
-import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -61,12 +60,11 @@ class FetchCursorTest {
         simulated.appendMarker(SimulatedLog.SINK_PRODUCER_ID);
         simulated.appendCopies(0, 100, 5);
         simulated.appendCopies(0, 107, 5);
-        PartitionData local = simulated.fetchPartition(0);
-        PartitionData result = new PartitionData();
+        FetchedPartition local = simulated.fetchPartition(0);
+        FetchedPartition result = new FetchedPartition();
         cursor.rewritePartition(local, result);
-        assertThat(((MemoryRecords) result.records()).buffer().array())
-                .isSameAs(((MemoryRecords) local.records()).buffer().array());
-        assertThat(result.highWatermark()).isEqualTo(toPosition(112));
+        assertThat(result.records.array()).isSameAs(local.records.array());
+        assertThat(result.highWatermark).isEqualTo(toPosition(112));
     }
 
     @Test
@@ -147,11 +145,11 @@ class FetchCursorTest {
                 List.of(
                         new OriginHeader(SimulatedLog.getTopicId(0), 0, 0),
                         new OriginHeader(SimulatedLog.getTopicId(0), 0, 5)));
-        PartitionData local = simulated.fetchPartition(0);
-        ByteBuffer bytes = ((MemoryRecords) local.records()).buffer();
+        FetchedPartition local = simulated.fetchPartition(0);
+        ByteBuffer bytes = local.records;
         int index = random.nextInt(RecordBatches.HEADER_BYTES, bytes.limit());
         bytes.put(index, (byte) (bytes.get(index) + random.nextInt(1, 256)));
-        assertThatThrownBy(() -> cursor.rewritePartition(local, new PartitionData()))
+        assertThatThrownBy(() -> cursor.rewritePartition(local, new FetchedPartition()))
                 .hasMessageContaining("checksum");
     }
 
@@ -163,13 +161,11 @@ class FetchCursorTest {
         simulated.appendRecords(4);
         simulated.electLeader();
         simulated.appendRecords(4);
-        PartitionData local = simulated
-                .fetchPartition(4)
-                .setAbortedTransactions(
-                        List.of(createTransaction(2, 8), createTransaction(3, 12), createTransaction(1, 0)));
-        PartitionData result = new PartitionData();
+        FetchedPartition local = simulated.fetchPartition(4);
+        local.abortedTransactions = List.of(createTransaction(2, 8), createTransaction(3, 12), createTransaction(1, 0));
+        FetchedPartition result = new FetchedPartition();
         openCursor(simulated, toPosition(4)).rewritePartition(local, result);
-        assertThat(result.abortedTransactions())
+        assertThat(result.abortedTransactions)
                 .containsExactly(
                         createTransaction(1, toPosition(4)),
                         createTransaction(2, VirtualOffsets.encodeOffset(0, 1, 8)));
@@ -190,10 +186,10 @@ class FetchCursorTest {
     /** Reads one response with Kafka's decoder, as a consumer does. */
     private static List<Long> fetchOffsets(SimulatedLog simulated, FetchCursor cursor) {
         long position = cursor.getPosition();
-        PartitionData result = new PartitionData();
+        FetchedPartition result = new FetchedPartition();
         cursor.rewritePartition(simulated.fetchPartition(cursor.getLocalOffset()), result);
         List<Long> offsets = new ArrayList<>();
-        for (RecordBatch batch : ((MemoryRecords) result.records()).batches()) {
+        for (RecordBatch batch : MemoryRecords.readableRecords(result.records).batches()) {
             batch.ensureValid();
             assertThat(batch.isControlBatch()).isFalse();
             assertThat(batch.partitionLeaderEpoch()).isEqualTo(-1);

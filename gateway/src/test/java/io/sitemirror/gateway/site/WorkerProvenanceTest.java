@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.gateway.log.FetchCursor;
+import io.sitemirror.gateway.log.FetchedPartition;
 import io.sitemirror.gateway.log.LocalPosition;
 import io.sitemirror.gateway.log.PartitionLog;
 import io.sitemirror.gateway.log.SearchingLookup;
@@ -32,7 +33,6 @@ import java.util.function.LongUnaryOperator;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.utils.Utils;
@@ -255,10 +255,10 @@ class WorkerProvenanceTest {
         simulated.setReadBytes(10_000);
         PartitionLog log = openLog(simulated);
         FetchCursor cursor = new FetchCursor(log, position, findLocalPosition(simulated, log, position));
-        PartitionData result = new PartitionData();
+        FetchedPartition result = new FetchedPartition();
         cursor.rewritePartition(simulated.fetchPartition(cursor.getLocalOffset()), result);
         List<Long> offsets = new ArrayList<>();
-        ((MemoryRecords) result.records()).records().forEach(record -> offsets.add(record.offset()));
+        MemoryRecords.readableRecords(result.records).records().forEach(record -> offsets.add(record.offset()));
         offsets.removeIf(offset -> offset < position);
         return offsets;
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.gateway.log.FetchedPartition;
 import io.sitemirror.gateway.log.LocalPrefix;
 import io.sitemirror.gateway.log.LogAccess;
 import io.sitemirror.gateway.log.PartitionLog;
@@ -24,7 +25,6 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
-import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.CompressionType;
@@ -178,13 +178,13 @@ public final class SimulatedLog implements LogAccess, Provenance {
     }
 
     /** Returns a broker's answer to a fetch. It has at least one batch if any exists, and can end within one. */
-    public PartitionData fetchPartition(long offset) {
-        PartitionData result = new PartitionData()
-                .setHighWatermark(endOffset)
-                .setLastStableOffset(endOffset)
-                .setRecords(MemoryRecords.EMPTY);
+    public FetchedPartition fetchPartition(long offset) {
+        FetchedPartition result = new FetchedPartition();
+        result.highWatermark = endOffset;
+        result.lastStableOffset = endOffset;
         if (offset < startOffset || offset > endOffset) {
-            return result.setErrorCode(Errors.OFFSET_OUT_OF_RANGE.code());
+            result.errorCode = Errors.OFFSET_OUT_OF_RANGE.code();
+            return result;
         }
         ByteBuffer output = null;
         for (Batch batch : batches) {
@@ -196,7 +196,9 @@ public final class SimulatedLog implements LogAccess, Provenance {
                         .slice(0, Math.min(output.remaining(), batch.bytes().limit())));
             }
         }
-        return output == null ? result : result.setRecords(MemoryRecords.readableRecords(output.flip()));
+        result.records =
+                output == null ? FetchedPartition.NO_RECORDS : output.flip().slice();
+        return result;
     }
 
     @Override
@@ -224,9 +226,9 @@ public final class SimulatedLog implements LogAccess, Provenance {
     @Override
     public CompletableFuture<ByteBuffer> readBatches(PartitionLog log, long offset) {
         readCount++;
-        PartitionData result = fetchPartition(offset);
-        assertThat(Errors.forCode(result.errorCode())).isEqualTo(Errors.NONE);
-        return completedFuture(((MemoryRecords) result.records()).buffer());
+        FetchedPartition result = fetchPartition(offset);
+        assertThat(Errors.forCode(result.errorCode)).isEqualTo(Errors.NONE);
+        return completedFuture(result.records);
     }
 
     @Override

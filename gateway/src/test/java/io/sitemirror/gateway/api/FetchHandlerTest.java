@@ -1,0 +1,61 @@
+package io.sitemirror.gateway.api;
+
+import static io.sitemirror.gateway.api.SimulatedSite.COPY_PARTITION;
+import static io.sitemirror.gateway.api.SimulatedSite.ORIGIN_PARTITION;
+import static io.sitemirror.gateway.testing.SimulatedLog.toPosition;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
+import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FetchHandlerTest {
+    private final SimulatedSite site = new SimulatedSite();
+    private final ClientSession session = site.openSession(ListenerRole.CONSUMERS, SimulatedSite.BROKER_ID);
+    private final FetchPartition copy =
+            new FetchPartition().setPartition(COPY_PARTITION).setFetchOffset(toPosition(100));
+    private final FetchPartition origin =
+            new FetchPartition().setPartition(ORIGIN_PARTITION).setFetchOffset(toPosition(0));
+
+    @BeforeEach
+    void appendRecords() {
+        site.copy.appendCopies(0, 100, 1);
+        site.origin.appendRecords(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void partitionsGetTheirOwnRecordsInAnyOrderOfTheBroker(boolean reversed) throws Exception {
+        site.reversesFetchResponses = reversed;
+        assertThat(fetchOffsets(copy, origin)).containsExactly(List.of(toPosition(100)), List.of(toPosition(0)));
+    }
+
+    @Test
+    void partitionThatARequestNamesTwiceIsReadOnce() throws Exception {
+        assertThat(fetchOffsets(copy, origin, copy))
+                .containsExactly(List.of(toPosition(100)), List.of(toPosition(0)), List.of());
+        assertThat(((FetchRequestData) site.requests.get(site.requests.size() - 1)).topics())
+                .hasSize(2);
+    }
+
+    private List<List<Long>> fetchOffsets(FetchPartition... partitions) throws Exception {
+        FetchTopic topic = new FetchTopic().setTopic("orders").setPartitions(List.of(partitions));
+        FetchResponseData response =
+                SimulatedSite.callSession(session, new FetchRequestData().setTopics(List.of(topic)), 12);
+        return response.responses().get(0).partitions().stream()
+                .map(partition -> {
+                    List<Long> offsets = new ArrayList<>();
+                    ((MemoryRecords) partition.records()).records().forEach(record -> offsets.add(record.offset()));
+                    return offsets;
+                })
+                .toList();
+    }
+}
