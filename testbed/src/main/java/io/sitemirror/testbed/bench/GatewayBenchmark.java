@@ -1,6 +1,7 @@
 package io.sitemirror.testbed.bench;
 
 import static io.sitemirror.testbed.launcher.Testbed.EAST;
+import static io.sitemirror.testbed.launcher.Testbed.HARBOR;
 import static io.sitemirror.testbed.launcher.Testbed.NORTH;
 import static java.util.Objects.requireNonNull;
 
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.apache.kafka.common.KafkaException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -33,6 +35,7 @@ final class GatewayBenchmark implements Callable<Integer> {
     private static final int SMALL_PASS_COUNT = 50;
     private static final int LARGE_RECORD_COUNT = 100_000;
     private static final int LATENCY_RECORD_COUNT = 3_000;
+    private static final int SPARSE_RECORD_COUNT = 4_000;
     private static final int MIN_RECORD_COUNT = 200;
 
     @Mixin
@@ -76,6 +79,7 @@ final class GatewayBenchmark implements Callable<Integer> {
             report.put(
                     "mb_per_s_per_core",
                     Math.min(getMedian("origin_mb_per_s_per_core"), getMedian("copy_mb_per_s_per_core")));
+            report.put("sparse_fetches_per_s_per_core", getMedian("sparse_fetches_per_s_per_core"));
             report.put("added_latency_p99_ms", getMedian("added_latency_p99_ms"));
             samples.forEach((name, values) -> report.put(
                     "rounds_" + name,
@@ -100,6 +104,9 @@ final class GatewayBenchmark implements Callable<Integer> {
         NumberedTopic large = NumberedTopic.create(brokers, "large");
         NumberedTopic small = NumberedTopic.create(brokers, "small");
         NumberedTopic live = NumberedTopic.create(brokers, "live");
+        SparseTopic sparse = new SparseTopic(
+                Stream.of(NORTH, EAST, HARBOR).map(testbed::getBootstrapServers).toList(), "sparse");
+        sparse.createOrigins();
         large.writeBatches(scaleCount(LARGE_RECORD_COUNT));
         small.writeSingleRecords(SMALL_RECORD_COUNT);
         for (int round = 0; round <= roundCount; round++) {
@@ -124,7 +131,10 @@ final class GatewayBenchmark implements Callable<Integer> {
                 }
             }
             NumberedTopic.Latencies latencies = live.measureLatencies(gateway, scaleCount(LATENCY_RECORD_COUNT));
+            double sparseRate =
+                    sparse.measureFetchRate(gateway, scaleCount(SPARSE_RECORD_COUNT), () -> getCpuNanos(testbed));
             if (round > 0) {
+                addSample("sparse_fetches_per_s_per_core", sparseRate);
                 addSample("direct_latency_p99_ms", latencies.directP99Ms());
                 addSample("added_latency_p99_ms", latencies.gatewayP99Ms() - latencies.directP99Ms());
             }

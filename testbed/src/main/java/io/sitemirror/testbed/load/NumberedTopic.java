@@ -199,7 +199,7 @@ public final class NumberedTopic {
         return consumer;
     }
 
-    private static long countFetches(KafkaConsumer<byte[], byte[]> consumer) {
+    public static long countFetches(KafkaConsumer<byte[], byte[]> consumer) {
         return consumer.metrics().entrySet().stream()
                 .filter(metric -> metric.getKey().name().equals("fetch-total"))
                 .mapToLong(metric -> ((Number) metric.getValue().metricValue()).longValue())
