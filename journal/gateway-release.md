@@ -89,8 +89,8 @@ One run each, on 7 shared vCPUs of a 32-vCPU AMD EPYC machine whose load average
 | `bench gateway --scale 0.3 --rounds 1` | 21,500 one-record fetches per CPU second of an origin and 15,500 of a copy, which misses 30,000; 800 MB/s; 0.6 ms added at the p99. The warm-up was 60,000 fetches per site, probably too few for the compiler. |
 | Jazzer on `RequestFuzzTest` with `MeteredReader` | 416,000 inputs in 90 s, no finding |
 
-While they start, Java's KIP-848 members use about ten times the CPU time of classic ones, and the load average was close to their number of 250. They probably spin while they wait for a
-response; whether they do so without a gateway was not tested. The exception of the KIP-848 member resembles known races between that client's two threads when it loses its partitions (KAFKA-16227), but its stack was not recorded. `GatewayClients` now prints it.
+While they start, Java's KIP-848 members use about ten times the CPU time of classic ones, and the load average was close to their number of 250. [gateway.md](gateway.md#the-handover) has the cause,
+and the presumed one of the exception, whose stack was not recorded.
 
 ## Next steps
 

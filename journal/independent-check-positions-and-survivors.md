@@ -133,9 +133,9 @@ One run of cf9e1b4e had 7 faults and 70 moves in 150 s. Its cores were 100% busy
 | 14 | Refusal | Through a gateway with ACLs: KIP-848 without a grant on an absent origin; `listTopics` with a partly visible topic; SaslHandshake version 0 | An authorized client gets no record | dfe5671d | Changed in 6ef3e3a9 and 13d18ec5; not run again |
 | 15 | False success | Groups are `output stranded` | `/ready` of the site answers `ready` | dfe5671d | Not run again |
 | 16 | Skip | A gateway's consumer runs through a restore whose backup has its partition empty, or lacks it | It stalls at a copy, and skips 20 records at the origin | 43e30e05 | No skip on 5c996f6b |
-| 17 | Skip | After a restore, the origin writes 16 records and recreates the topic while the active site is cut off. The route moves to the origin, and back once that site has those records. | They are never delivered. Seen once; without the restore they are. | dfe5671d | Attributed to the cause of finding 11; not reproduced, so **unconfirmed** |
+| 17 | Skip | After a restore, the origin writes 16 records and recreates the topic while the active site is cut off. The route moves to the origin, and back once that site has those records. | They are never delivered. Seen once; without the restore they are. | dfe5671d | Attributed to the cause of finding 11, which is unconfirmed. `GatewayFaultsIT` has the history, and no client skips. |
 | 18 | Skip, false success | The restore of finding 16, with direct consumers | 17 of 48 histories skip 10 to 20 records, most as `ready` | 43e30e05 | 0 of 48 on cf9e1b4e |
-| 19 | Delay | A group first starts through a gateway during a cut, and the route moves to the site that is cut off | A lasting conflict, for which a planned `switch` waits | 0888f38f | 5c996f6b refuses that switch at once; not run again. The conflict **remains**. |
+| 19 | Delay | A group first starts through a gateway during a cut, and the route moves to the site that is cut off | A lasting conflict, for which a planned `switch` waits | 0888f38f | Such a group is [seeded](gateway-ambiguous-histories.md) since 19147abf, and `GatewayFaultsIT` fails back. |
 | 20 | Skip, false success | The origin deletes a stopped group's next records, the group runs there again, and moves to a copy that holds them | 17 of 24 histories skip them, as `ready` | cf9e1b4e | On c2715642, no classic group skips. **Open** for 6 of 12 `assign()` histories, which restart within about 11 s of their last commit; a known issue. |
 
 Random runs found 11, 16 and 17, and directed cases the others. Findings 11, 16 and 18 share a cause: a partition in which a group, or a backup, has *nothing* yet.
