@@ -50,4 +50,4 @@ A running consumer that commits between a deletion and the next sample of the lo
 ## A history ID that arrives after its sync
 
 In history seed 100452, a copy's map named the ID of a restore before its entry had been read. Leader epochs then decided, and a position in the lost history passed seven replaced records for 1.5 s.
-Such a copy now keeps its offsets until it has the entry. Identifying the copy's end by the head of the history was tried first, and changed nothing in that seed.
+Such a copy now keeps the offsets of positions in its last leader epoch until it has the entry. Keeping all of them made positions wait for the failover of `__sitemirror.histories` after a clean election (seed 293). Identifying the copy's end by the head of the history was tried first, and changed nothing in that seed.

@@ -432,9 +432,7 @@ final class CopyTranslator extends PartitionTranslator implements TailProbe.List
             long groupOffset,
             long readEndOffset) {
         CopySearch currentSearch = getSearch();
-        if (currentSearch != null
-                && position.topicId().equals(originTopicId)
-                && lacksHead(currentSearch.map(), history)) {
+        if (currentSearch != null && mayReuseEpoch(currentSearch.map(), history, position)) {
             return log.createPosition(Math.max(0, groupOffset), LocalPosition.Kind.UNVALIDATED);
         }
         HistoryMatch match = currentSearch == null ? null : HistoryMatch.find(currentSearch.map(), history, position);
@@ -620,14 +618,18 @@ final class CopyTranslator extends PartitionTranslator implements TailProbe.List
     }
 
     /** The map can be read before the entry of its last history ID, which may be that of a restore. */
-    private boolean lacksHead(OffsetMap map, OriginHistory history) {
-        Segment last = map.segments().isEmpty()
-                ? null
-                : map.segments().get(map.segments().size() - 1);
-        return last != null
-                && last.start().topicId().equals(originTopicId)
-                && last.historyId() != HistoryEntry.NO_ID
-                && history.findEntry(last.historyId()) == null;
+    private boolean mayReuseEpoch(OffsetMap map, OriginHistory history, HistoryPosition position) {
+        int lastIndex = map.segments().size() - 1;
+        long headId = lastIndex < 0
+                ? HistoryEntry.NO_ID
+                : map.segments().get(lastIndex).historyId();
+        if (headId == HistoryEntry.NO_ID || history.findEntry(headId) != null) {
+            return false;
+        }
+        OriginPosition end = map.getSegmentEnd(lastIndex);
+        return end.topicId().equals(originTopicId)
+                && position.topicId().equals(originTopicId)
+                && end.leaderEpoch() == position.leaderEpoch();
     }
 
     private static boolean endsWithEmptySegment(OffsetMap map) {
