@@ -47,6 +47,7 @@ final class SeedRunner implements CatalogView {
     private final SiteReachability reachability;
     private Map<String, Integer> previousPartitionCounts = Map.of();
     private Map<String, List<String>> missingTopics = Map.of();
+    private Map<String, Long> seededOutageStartsMs = Map.of();
     private Declarations declarations;
     private int seedCount;
     private int inferredSeedCount;
@@ -58,13 +59,20 @@ final class SeedRunner implements CatalogView {
         declarations = new Declarations(table.getScope(), "");
     }
 
-    /** Seeds the queued groups, or all if {@code outageChanged}, and passes each to {@code onSeeded}. */
-    void seedGroups(boolean outageChanged, Consumer<TrackedGroup> onSeeded) {
+    /** Seeds the queued groups and those that a change of the outages affects, and passes each to {@code onSeeded}. */
+    void seedGroups(Consumer<TrackedGroup> onSeeded) {
         previousPartitionCounts = table.knownTopics.takePreviousPartitionCounts();
         Map<String, List<String>> currentMissingTopics = findMissingTopics();
-        if (outageChanged || !currentMissingTopics.equals(missingTopics)) {
+        Map<String, Long> outageStartsMs = getOutageStartsMs();
+        if (!outageStartsMs.equals(seededOutageStartsMs) || !currentMissingTopics.equals(missingTopics)) {
+            // The end of an outage adds no seed, and the first import after it needs the thread.
+            boolean ended = seededOutageStartsMs.entrySet().containsAll(outageStartsMs.entrySet())
+                    && missingTopics.entrySet().containsAll(currentMissingTopics.entrySet());
+            seededOutageStartsMs = Map.copyOf(outageStartsMs);
             missingTopics = currentMissingTopics;
-            table.groupsToSeed.addAll(table.groups.values());
+            table.groups.values().stream()
+                    .filter(group -> !ended || group.speculativeSeedLimitExceeded)
+                    .forEach(table.groupsToSeed::add);
         }
         List<TrackedGroup> groups = GroupTable.drainSet(table.groupsToSeed);
         topicsByPattern.clear();

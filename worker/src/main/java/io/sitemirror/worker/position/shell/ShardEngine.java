@@ -304,7 +304,7 @@ public final class ShardEngine implements ShardReader.Target, StoredState, Excha
     /** Converts the commits that were read after {@code sinceNanos} and those that have waited, and makes the seeds. */
     public void convertCommits(long sinceNanos) {
         boolean importExpected = reachability.isFirstImportExpected();
-        boolean outageChanged = reachability.updateSites(getScope());
+        reachability.updateSites(getScope());
         if (reachability.takeImportCompleted(getScope())) {
             table.groups.values().forEach(group -> table.applyEvent(group, new GroupEvent.ImportCompleted()));
         }
@@ -317,7 +317,7 @@ public final class ShardEngine implements ShardReader.Target, StoredState, Excha
                             .forEach(table.positionsToExport::add));
         }
         converter.convertCommits(sinceNanos);
-        seeder.seedGroups(outageChanged, group -> {
+        seeder.seedGroups(group -> {
             summary.checkGroup(group);
             unusedGroups.checkGroup(group);
         });

@@ -55,12 +55,11 @@ final class SiteReachability {
         clock = context.session().getContext().scheduler();
     }
 
-    /** Returns whether the set of stalled sites has changed. */
-    boolean updateSites(MirrorScope scope) {
+    void updateSites(MirrorScope scope) {
         long nowMs = clock.getCurrentTimeMillis();
         peerOutages.values().removeIf(outage -> Math.abs(nowMs - outage.reportMs()) > PEER_REPORT_TIMEOUT_MS);
         outageStartsMs.keySet().retainAll(scope.configuredSites());
-        boolean changed = stallStartsMs.keySet().retainAll(scope.configuredSites());
+        stallStartsMs.keySet().retainAll(scope.configuredSites());
         for (String site : scope.configuredSites()) {
             long receivedNanos =
                     Objects.requireNonNullElse(context.importProgress().getReceivedNanos(site), context.startNanos());
@@ -70,9 +69,8 @@ final class SiteReachability {
                     getActivity(activities, site).isStalled(getMonotonicTimeMs() - ageMs, getMonotonicTimeMs())
                             && unreachable;
             updateStart(outageStartsMs, site, unreachable, nowMs - ageMs);
-            changed |= updateStart(stallStartsMs, site, stalled, nowMs - ageMs);
+            updateStart(stallStartsMs, site, stalled, nowMs - ageMs);
         }
-        return changed;
     }
 
     /** Returns true once, when the whole state of every other site has arrived. */
@@ -132,8 +130,11 @@ final class SiteReachability {
         return bySite.computeIfAbsent(site, unused -> new ImportActivity());
     }
 
-    /** Returns whether the entry of {@code site} has appeared or disappeared. */
-    private static boolean updateStart(Map<String, Long> startsMs, String site, boolean present, long startMs) {
-        return present ? startsMs.putIfAbsent(site, startMs) == null : startsMs.remove(site) != null;
+    private static void updateStart(Map<String, Long> startsMs, String site, boolean present, long startMs) {
+        if (present) {
+            startsMs.putIfAbsent(site, startMs);
+        } else {
+            startsMs.remove(site);
+        }
     }
 }
