@@ -122,6 +122,22 @@ class CommitIsolationTest extends CommitScenario {
         assertThat(east.fetchPosition(GROUP, ORIGIN)).isGreaterThan(224);
     }
 
+    /** The worker's recent steps, which may be those of other brokers, make each step look stalled. */
+    @Test
+    void keepsItsTransactionsWhenTheOffsetsPartitionBecomesSlow() {
+        IntStream.range(101, 120).forEach(position -> commitAndWait(north, position));
+        List<String> markerIds = recordMarkerIds(east);
+
+        east.cluster.setReplicationDelay(Duration.ofMillis(300));
+        for (int position = 120; position < 125; position++) {
+            commitAndWait(north, position);
+            mesh.advanceSeconds(1);
+            assertThat(east.fetchPosition(GROUP, ORIGIN)).isEqualTo(position);
+        }
+
+        assertThat(markerIds).hasSize(5);
+    }
+
     @Test
     void takesOverWithoutATransaction() {
         List<String> markerIds = recordMarkerIds(east);

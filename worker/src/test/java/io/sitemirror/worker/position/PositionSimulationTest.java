@@ -60,6 +60,12 @@ public class PositionSimulationTest {
                         .isEmpty());
     }
 
+    /** A transaction begins during a failover, and the origin loses the records of its offsets before that ends. */
+    @Test
+    void stalledTransactionDoesNotOutlastAFailover() {
+        assertThat(new HistorySimulation(305).runEpisodes().violations).isEmpty();
+    }
+
     /** A copy reads the sync of a restored origin's records before the entry of their history ID. */
     @Test
     void unknownHistoryOfACopyPassesNoReplacedRecord() {

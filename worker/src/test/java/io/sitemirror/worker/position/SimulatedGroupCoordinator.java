@@ -258,13 +258,15 @@ final class SimulatedGroupCoordinator {
                 String metadata,
                 Runnable onSuccess,
                 Consumer<KafkaException> onFailure) {
-            cluster.sendWrite(
+            Runnable write = () -> cluster.sendWrite(
                     process,
                     getPartition(GroupRecord.TOPIC, group),
                     () -> getWritableLog(group)
                             .appendRecords(List.of(createCommit(group, partition, new OffsetAndMetadata(0, metadata)))),
-                    cluster.delayByReplication(process, offset -> onSuccess.run()),
+                    offset -> onSuccess.run(),
                     onFailure);
+            // Readers also see the record only once it is replicated.
+            cluster.delayByReplication(process, Runnable::run).accept(write);
         }
 
         @Override

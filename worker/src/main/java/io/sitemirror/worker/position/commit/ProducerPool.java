@@ -41,6 +41,28 @@ public final class ProducerPool {
     /** Exceeds the brokers' default {@code request.timeout.ms}, after which they send a marker again. */
     private static final long PROBLEM_DELAY_NANOS = Duration.ofSeconds(40).toNanos();
 
+    /** The longest step, from EndTxn to its marker, takes as long as this many claims. */
+    private static final int PROBE_FACTOR = 3;
+
+    /** A longer stall waits for a failover, after which the transaction's offsets may be those of a lost tail. */
+    private static final long MAX_STALL_NANOS = Duration.ofMillis(1_500).toNanos();
+
+    /** A step that began at {@code stepNanos}, and was found stalled at {@code startNanos}. */
+    private static final class Stall {
+        final ShardProducer producer;
+        final long stepNanos;
+        final long startNanos;
+
+        /** How long the claim took, or -1 until it is read. */
+        long probeNanos = -1;
+
+        Stall(ShardProducer producer, long stepNanos, long startNanos) {
+            this.producer = producer;
+            this.stepNanos = stepNanos;
+            this.startNanos = startNanos;
+        }
+    }
+
     private final Map<Integer, ShardProducer> producers = new TreeMap<>();
 
     /** By ID index, when the ID stalled. */
@@ -61,6 +83,7 @@ public final class ProducerPool {
     /** When the shard was last seen loading. All shards of a takeover queue for their epochs until then. */
     private long loadingNanos;
 
+    private @Nullable Stall stall;
     private int stallCount;
 
     public ProducerPool(ShardSession session, ShardClaim claim, TransactionScheduler scheduler) {
@@ -92,7 +115,7 @@ public final class ProducerPool {
         if (startNanos != null
                 && !stalledIds.containsKey(preferred.getIdIndex())
                 && isStalled(Math.max(startNanos, loadingNanos))) {
-            replaceProducer(preferred);
+            excludeProducer(preferred);
         }
         producers.values().forEach(this::updateProblem);
     }
@@ -126,6 +149,11 @@ public final class ProducerPool {
 
     void recordTransaction(long openNanos, boolean completed) {
         transactionTimeout.recordTransaction(openNanos);
+        if (stall != null && completed) {
+            // The coordinator was only slow. An expired exclusion lets the next tick select its ID again.
+            stalledIds.put(stall.producer.getIdIndex(), session.getNanoTime() - EXCLUSION_NANOS - 1);
+        }
+        stall = null;
         if (completed) {
             stallCount = 0;
             stallTimeout.reset();
@@ -133,9 +161,31 @@ public final class ProducerPool {
         }
     }
 
+    /**
+     * Prepares another ID for the step of {@code stalled} that began at {@code stepNanos}, and returns whether to abandon it now.
+     * A claim measures one write to the offsets partition. If that is slow, so are the transaction's steps with any ID.
+     */
+    boolean tryReplaceProducer(ShardProducer stalled, long stepNanos) {
+        long nowNanos = session.getNanoTime();
+        if (stall == null || stall.stepNanos != stepNanos) {
+            Stall started = new Stall(stalled, stepNanos, nowNanos);
+            stall = started;
+            excludeProducer(stalled);
+            claim.renewClaim(() -> started.probeNanos = session.getNanoTime() - nowNanos);
+        }
+        long elapsedNanos = nowNanos - stall.startNanos;
+        if (stall.probeNanos >= 0
+                && elapsedNanos >= PROBE_FACTOR * stall.probeNanos
+                && preferred != null
+                && preferred.findIdentity() != null) {
+            stalled.renewEpochWithoutClaim();
+            return true;
+        }
+        return elapsedNanos >= MAX_STALL_NANOS;
+    }
+
     /** Lets the next tick select an ID on other brokers. The timeout doubles until a transaction completes. */
-    void replaceProducer(ShardProducer stalled) {
-        stalled.renewEpoch();
+    private void excludeProducer(ShardProducer stalled) {
         stalledIds.put(stalled.getIdIndex(), session.getNanoTime());
         current = stalled.equals(current) ? null : current;
         if (++stallCount >= STALL_COUNT_FOR_BACKOFF) {

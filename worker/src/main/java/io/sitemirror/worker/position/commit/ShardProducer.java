@@ -94,6 +94,13 @@ final class ShardProducer {
         }
     }
 
+    /** Like {@link #renewEpoch}, after a claim has just shown that the offsets partition is writable. */
+    void renewEpochWithoutClaim() {
+        if (state instanceof Ready) {
+            startInitialization();
+        }
+    }
+
     /** The coordinator takes a transaction timeout only with a new epoch. */
     void applyTimeout() {
         if (state instanceof Ready ready && !ready.timeout().equals(timeout.getValue())) {

@@ -130,19 +130,18 @@ final class TranslationTransaction {
         }
     }
 
-    /** Abandons the transaction if its coordinator has stalled. Another ID would not speed up the other steps. */
+    /** Abandons the transaction once another ID can replace its stalled one. That would not speed up the other steps. */
     void checkCoordinator() {
         if (step instanceof Sending sending
                 && !sending.probing()
                 && context.reader().findOpenTranslation(identity.producerId()) == null
                 && session.getNanoTime() - sending.startNanos() > PROBE_DELAY_NANOS) {
             probeCoordinator(sending.pipeline());
-        } else if ((step instanceof Sending sending
-                        && sending.probing()
-                        && context.producers().isStalled(sending.startNanos()))
-                || (step instanceof Beginning beginning && context.producers().isStalled(beginning.startNanos()))
-                || (step instanceof Ending ending && context.producers().isStalled(ending.startNanos()))) {
-            context.producers().replaceProducer(producer);
+        }
+        Long waitNanos = findCoordinatorWaitNanos();
+        if (waitNanos != null
+                && context.producers().isStalled(waitNanos)
+                && context.producers().tryReplaceProducer(producer, waitNanos)) {
             abandonTransaction(new TimeoutException("A transaction of " + identity.transactionalId() + " has stalled"));
         }
     }
@@ -199,6 +198,17 @@ final class TranslationTransaction {
         if (step instanceof Sending sending) {
             sending.pipeline().cancelRequests();
         }
+    }
+
+    /** Returns since when the current step has waited for the transaction coordinator, or null if it does not. */
+    private @Nullable Long findCoordinatorWaitNanos() {
+        if (step instanceof Beginning beginning) {
+            return beginning.startNanos();
+        }
+        if (step instanceof Sending sending && sending.probing()) {
+            return sending.startNanos();
+        }
+        return step instanceof Ending ending ? ending.startNanos() : null;
     }
 
     /** The group coordinator appends the first commit only after the transaction coordinator has verified it. */
