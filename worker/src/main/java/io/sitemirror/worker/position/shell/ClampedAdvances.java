@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 /**
  * Paces the commits that only follow a growing copy. A request names one group, so a group's clamped positions wait
  * together, and join any translation of the group that is planned in the meantime. Each transaction takes the
- * groups that have waited for {@link #MAX_WAIT_NANOS}, or all if they are few.
+ * groups that would have waited for {@link #MAX_WAIT_NANOS} by the next one, or all if they are few.
  */
 final class ClampedAdvances {
     /** So few groups cost little, and need not wait. */
@@ -28,11 +28,13 @@ final class ClampedAdvances {
     private final Map<String, Batch> batches = new LinkedHashMap<>();
     private final Consumer<List<TrackedPosition>> onReleased;
     private final Scheduler clock;
+    private long releaseNanos;
     private boolean skipNextRelease;
 
     ClampedAdvances(Consumer<List<TrackedPosition>> onReleased, Scheduler clock) {
         this.onReleased = onReleased;
         this.clock = clock;
+        releaseNanos = clock.getNanoTime();
     }
 
     void addPosition(TrackedPosition position) {
@@ -56,8 +58,10 @@ final class ClampedAdvances {
     /** Releases the share of the transaction that is being planned. */
     void releaseGroups() {
         long nowNanos = clock.getNanoTime();
+        long nextReleaseNanos = nowNanos + (nowNanos - releaseNanos);
+        releaseNanos = nowNanos;
         long dueCount = batches.values().stream()
-                .takeWhile(batch -> nowNanos - batch.startNanos() >= MAX_WAIT_NANOS)
+                .takeWhile(batch -> nextReleaseNanos - batch.startNanos() >= MAX_WAIT_NANOS)
                 .count();
         long groupCount = batches.size() <= MAX_IMMEDIATE_GROUP_COUNT ? batches.size() : dueCount;
         batches.keySet().stream()
