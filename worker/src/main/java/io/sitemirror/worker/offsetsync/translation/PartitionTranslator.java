@@ -16,8 +16,10 @@ import io.sitemirror.worker.offsetsync.log.PartitionReader;
 import io.sitemirror.worker.offsetsync.store.HistoryStore;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.Uuid;
@@ -28,6 +30,7 @@ abstract sealed class PartitionTranslator implements LocalLog.Listener permits O
     final PartitionReader reader;
     final LocalLog log;
     final CommitEpochCheck epochCheck;
+    private final Set<List<HistoryEntry>> unstoredEntries = new LinkedHashSet<>();
     private final HistoryStore histories;
     private final OffsetTranslator.ChangeListener changeListener;
     /** Whether a null or clamped result was returned since the last notification. */
@@ -188,7 +191,24 @@ abstract sealed class PartitionTranslator implements LocalLog.Listener permits O
     }
 
     final @Nullable OriginHistory getLoadedHistory() {
-        return histories.findHistory(getPartition().topicPartition());
+        OriginHistory history = histories.findHistory(getPartition().topicPartition());
+        if (history == null || unstoredEntries.isEmpty()) {
+            return history;
+        }
+        for (List<HistoryEntry> entries : unstoredEntries) {
+            history = history.addEntriesAtCopy(entries);
+        }
+        return history;
+    }
+
+    /**
+     * Lets a copy use the entries of a checkpoint before they are stored, which can take a failover. A successor that lacks
+     * them keeps the offset. Returns the task to run once they are stored.
+     */
+    final Runnable addUnstoredEntries(List<HistoryEntry> entries) {
+        unstoredEntries.add(entries);
+        onHistoryChanged();
+        return () -> unstoredEntries.remove(entries);
     }
 
     /** See {@link OffsetTranslator#identifyPosition}. */

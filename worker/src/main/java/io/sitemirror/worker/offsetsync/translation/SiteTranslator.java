@@ -236,12 +236,15 @@ public final class SiteTranslator implements OffsetTranslator {
         OriginHistory known = store.getHistories().findHistory(partition);
         if (known == null || entries.stream().anyMatch(entry -> known.findEntry(entry.id()) == null)) {
             boolean isOrigin = !catalog.remoteTopics().containsKey(partition.topic());
+            Runnable onStored = getTranslator(partition) instanceof CopyTranslator copy
+                    ? copy.addUnstoredEntries(entries)
+                    : () -> {};
             store.getHistories()
                     .updateHistory(
                             partition,
                             history ->
                                     isOrigin ? history.addEntriesAtOrigin(entries) : history.addEntriesAtCopy(entries),
-                            () -> {});
+                            () -> scheduler.execute(onStored));
         }
     }
 
