@@ -39,7 +39,7 @@ The limit rises faster with the time since its last decrease. With 25% per secon
 ## Hot partitions
 
 The [largest backlog goes first](backlog-order.md), but a backlog's size was known only after its first fetch. At the full load most partitions need one fetch, so a hot partition's first turn could
-come at the end. The end offset, which was looked up anyway, now gives the size. In `FlowControlTest` such a partition has 839 instead of 0 records when the others are two thirds done.
+come at the end. The end offset, which was looked up anyway, now gives the size. In `FlowControlTest` such a partition has 839 instead of 208 records when the others are two thirds done.
 It was not isolated at the full load; the last 10% of the lagging partitions took 4 to 5 s in runs 1 to 3, and 3 to 4 s in the others.
 
 ## Where the link is idle
