@@ -11,6 +11,8 @@ leaves did not drain, and ages exceeded 10 s. The checker's own lateness was up 
 
 ## Admission
 
+The signal and the ramp have [changed since](backlog-contention.md).
+
 | Option | Outcome |
 |---|---|
 | Signal: over 5 s old, loading, or commits unsent in the last 0.4 s; the limit triples per second to 10 MB/s, then adds 5 MB/s | A prototype: 18.8 instead of 70.1 s after a 60 s outage |

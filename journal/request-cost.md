@@ -33,7 +33,8 @@ The three were measured only together. In thousandths of a vCPU, old / new:
 | Its p99, ms | 99 / 122 | 160 / 182 | 140 / 158 |
 
 North and East have equal work, so each pair is one `bench steady` run in which they had different builds, swapped in pair 2. Each flow between them has one old and one new end,
-so the lags do not separate the builds.
+so the lags do not separate the builds. At one sink, the new source's p99 was 14 to 29 ms lower in all pairs. From one source, the new sink's was **57 and 110 ms higher**
+in two pairs, and 25 ms lower in one. The compilers kept those cores busy, so lag on idle cores remains to be compared.
 
 | 40 brokers, 3,000 records/s | Pair 1 | Pair 2 | Pair 3 |
 |---|---|---|---|
