@@ -102,7 +102,7 @@ Once, `switch` took 17 s to return, because its write to a third site timed out;
 
 | Run, on 4 vCPUs with the three sites | Result |
 |---|---|
-| `bench switch --members 1000`, twice; once with two cores for its own JVM | It never started: after 180 s, over half of the classic members had no coordinator. In the first minutes the load average was 190 to 270, from spinning KIP-848 members, and threads were stalled inside the JVM. |
+| `bench switch --members 1000`, three times; twice with two cores for its own JVM, and once with the parallel collector | It never started. In the run with a thread dump after 180 s, over half of the classic members had no coordinator. In the first minutes the load average was 190 to 270, from spinning KIP-848 members, and threads were stalled inside the JVM. The collector, my first guess, is not the cause; starvation by those members is presumed. |
 | 752 classic, cooperative and `assign()` members in one JVM, and 248 KIP-848 members in another, each on one core, by a program that is not in the repository | All had their assignments 24 s after the kill, of which `switch` took 4 s, and 26 s after the failback. Pauses of 19 and 22 s, with saturated clients. No skip or exception; at most 83 repeats per group in both, at 4 records/s. |
 
 Each of 21 mutations of the fixes, applied seven at a time, failed its own unit test.
