@@ -82,6 +82,11 @@ class IncidentLogIT {
         await().atMost(TIMEOUT).until(third.getIncidents()::isLoaded);
         waitForKinds(third);
         assertThat(third.getIncidents().isAwaitingStorage(SUBJECT)).isFalse();
+
+        second.reportIncident("peer_unanswered", SUBJECT, "After offset 3.", "None.", 3);
+        waitForKinds(third, "peer_unanswered");
+        third.getIncidents().listOpenIncidents().forEach(third.getIncidents()::withdrawIncident);
+        waitForKinds(second);
     }
 
     @Test

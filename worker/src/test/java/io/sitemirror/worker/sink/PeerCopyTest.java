@@ -314,6 +314,51 @@ class PeerCopyTest {
         assertHarborHas(11);
     }
 
+    /** The two chains share only their root, and the origin has deleted what could be compared with Harbor's records. */
+    @Test
+    void getsTheDeletedStartOfAReplacementOfAllRecords() {
+        lagHarbor(() -> {
+            partition.loseTail(0, false);
+            IntStream.range(0, 8).forEach(index -> partition.appendRecords(1));
+        });
+        partition.deleteRecordsBefore(3);
+        sites.cut(sites.east, sites.harbor);
+        sites.heal(sites.north, sites.harbor);
+        sites.advanceMillis(20_000);
+        sites.network.healAll();
+        sites.advanceMillis(15_000);
+
+        assertHarborHas(13);
+    }
+
+    @Test
+    void reportsALongerCopyOfALostOriginUntilThePeerHasAnswered() {
+        try (ThreeSiteFixture newSite = new ThreeSiteFixture(new Random(1), 1, "delete", true)) {
+            OriginHistoryModel model = new OriginHistoryModel(newSite, 0);
+            newSite.isolate(newSite.harbor);
+            model.appendRecords(5);
+            newSite.advanceMillis(10_000);
+            newSite.isolate(newSite.north);
+            newSite.east.getLog(0).setHealth(SimulatedLog.Health.LEADERLESS);
+            newSite.harbor.config.set(TestConfigs.parse("""
+                    sites:
+                      east: {bootstrap.servers: "127.0.0.1:2", workers: ["127.0.0.1:12"]}
+                      harbor: {bootstrap.servers: "127.0.0.1:3", workers: ["127.0.0.1:13"]}
+                    lost-sites: [north]
+                    tls: {enabled: false}
+                    """, "harbor"));
+            newSite.harbor.declareOriginLost();
+            newSite.heal(newSite.east, newSite.harbor);
+            newSite.advanceMillis(10_000);
+            assertThat(newSite.harbor.getProblemKinds()).contains(LongerCopyReporter.LONGER_COPY_AT_PEER);
+
+            newSite.east.getLog(0).setHealth(SimulatedLog.Health.WRITABLE);
+            newSite.advanceMillis(20_000);
+            assertThat(model.getCopiedNumbers(newSite.harbor)).hasSize(5);
+            assertThat(newSite.harbor.getProblemKinds()).doesNotContain(LongerCopyReporter.LONGER_COPY_AT_PEER);
+        }
+    }
+
     @Test
     void validatesAPositionThatOnlyMarkersHaveReached() {
         try (ThreeSiteFixture earlierRelease = new ThreeSiteFixture(new Random(1), 1, "delete", false)) {

@@ -10,7 +10,11 @@ public final class TestConfigs {
 
     /** Parses a complete configuration as the site {@code north} reads it. */
     public static MirrorConfig parse(String yaml) {
-        return ConfigReader.parse(yaml, Path.of("sitemirror.yaml"), "north");
+        return parse(yaml, "north");
+    }
+
+    public static MirrorConfig parse(String yaml, String site) {
+        return ConfigReader.parse(yaml, Path.of("sitemirror.yaml"), site);
     }
 
     /** Returns north, east and harbor with unused loopback addresses and no TLS, plus {@code additionalYaml}. */

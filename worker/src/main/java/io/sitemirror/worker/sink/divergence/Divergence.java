@@ -6,6 +6,7 @@ import io.sitemirror.worker.feed.OtherLastRecord;
 import io.sitemirror.worker.history.HistoryEntry;
 import io.sitemirror.worker.history.HistoryPosition;
 import io.sitemirror.worker.history.OriginHistory;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,7 +56,11 @@ public record Divergence(
                         Math.min(replacement.startOffset(), position.offset())))
                 .orElse(new OriginPosition(position.topicId(), OriginPosition.UNKNOWN_EPOCH, retainedEnd.offset()));
         // Without a common ID, leader epochs have decided, which a restore reuses. The histories can then part earlier.
-        boolean hasCommonId = history.listChain(copyEnd.historyId()).stream().anyMatch(history.chain()::contains);
+        List<HistoryEntry> copyChain = history.listChain(copyEnd.historyId());
+        long rootId = history.chain().get(0).predecessorId();
+        boolean hasCommonId = copyChain.stream()
+                .anyMatch(entry -> history.chain().contains(entry)
+                        || (rootId != HistoryEntry.NO_ID && entry.predecessorId() == rootId));
         return hasCommonId ? new Divergence(position, reported, null, retainedEnd) : new Divergence(position, reported);
     }
 
