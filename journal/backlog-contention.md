@@ -32,7 +32,7 @@ gained in the other, and were not kept. The queueing delay was below 1 ms during
 **Wrong guess: that a backlog harms positions only through queues.** In runs 4 to 8 the position threads took 3.8 to 4.4 vCPUs during the import, against 3.6 and 2.8 in runs 1 and 3, and the import took up to twice
 as long, even at a third of the budget. Presumably, a clamped position needs no commit until its copy advances. The backlog therefore yields for the first 8 s without evidence
 of contention again. In runs 3 and 5, commits queued again late in the backlog, at 6 to 13 of a worker's 25 shards, whereas separate machines had at most 3. That is the reason for a quarter.
-**This final rule follows from those traces, and has not run at the full load.** Short cuts and incompressible records were not measured again.
+**This final rule follows from those traces, and has not run at the full load on one machine.** With 40 brokers per site and other changes, one run recovered in 58 s instead of 67, against a limit of 41. Short cuts and incompressible records were not measured again.
 
 The limit rises faster with the time since its last decrease. With 25% per second, runs 1 and 3 waited for fetches for 6 to 8 s after one overload. That gain was not measured by itself.
 
