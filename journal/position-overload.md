@@ -36,7 +36,7 @@ Change 1 relaxes the documented budget of 48 connections per broker. Under a con
 
 **The changes were not timed in three alternating pairs**, and 3 to 10 not at all on an idle machine: five shared cores were saturated by the JVMs' start even at a tenth of the load.
 
-## One machine, before changes 2 to 10
+## One machine
 
     bin/sitemirror bench recovery --outage 40s --workers 3 --kill-worker --warm-up 25s --seed 7
     bin/sitemirror bench failures --scale S --workers 3 --phases site_return --warm-up 15s --duration 2s --outage 12s --seed 7
@@ -50,6 +50,26 @@ The prototype had 96 connections for commits and 12 for transactions, a clamped 
 | First commits within 5 s | **P5 and P1 missed** | **P5 missed** |
 | Return with three brokers, scale 0.1 / 0.3 | **10.4 / 97.1** | 9.2 / **30.1** |
 | Sending / marker of a transaction then, scale 0.3 | 4 to 8 / 0.3 to 1.8 | 0.2 to 0.4 / 2.9 to 3.4 |
+
+## Separate machines
+
+One run per build, with 40 brokers and three workers per site, the full load, a cut of 180 s and a killed worker. The builds also differ in the record path. Times are in seconds.
+
+| Changes | Recovery | Age at the link's return and in the backlog | Age / `/ready` after North's return | Transactions abandoned as stalled |
+|---|---|---|---|---|
+| None | 186 | **19; up to 22** | **55** / 165 | |
+| 1, 2 | 67 | **24; up to 14** | **32** / 34 | 206 |
+| All | 58 | **About 10**; up to 8.5 | **33** / 36 | 20 |
+
+**North's return is limited by the position thread, not by the brokers.** Each new worker loads about 100,000 positions in a cold JVM. In the last run, from when the brokers listened:
+
+| Seconds | State |
+|---|---|
+| 0 to 18 | The shards load and replay; half of the 50 run after 11 s |
+| 9 to 24 | One tick over a worker's shards takes up to 7.4 s. A site completes 2 to 16 transactions per second, and even their reading step takes 0.14 to 0.5 s. |
+| 24 to 33 | The ticks fall below 1 s, and the site commits up to 7,000 groups per second |
+
+Not tried: several position threads per worker, which the idle cores would allow, and not planning, seeding and exporting every loaded position before the first import.
 
 ## What stands in the way
 
