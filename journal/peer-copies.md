@@ -131,7 +131,7 @@ The first audit used only the map, and took a tail's trailing marker for a recor
 ## Lost tails that part before the target's last record
 
 Once the target [drops records that it holds](bugs/returned-tail-copied-twice.md), an offer that starts too early is harmless. A peer therefore offers each later lost tail from the last offset that the target certainly has,
-and takes two IDs for two histories there. Of the seeds with repeated unclean elections, that lowered the failures from 41 of 1,500 to about 2 of 1,000.
+and takes two IDs for two histories there. Of the seeds with repeated unclean elections, that lowered the failures from 41 of 1,500 to 9 of 1,500. The later figure does not count the 13 that miss P8 without IDs.
 
 | Option for records with two IDs | Verdict |
 |---|---|
@@ -145,6 +145,18 @@ Wrong guesses:
 - A later segment starts where the target has been. It can continue a returned tail that the target lacks, which two seeds skipped.
 - A search for the last common record ends. It needs the origin, and kept a partition from following its peer when that went dark.
 - A copy without a record needs no validation. Markers had moved it in seed 5332.
+
+## Seeds after these changes
+
+The code is that of `31c76019`. The run ended for lack of CPU time, so 100,000 seeds without a violation are still not reached.
+
+| Seeds | Skips or repeats | P8 missed | Wrong wait | Wrong or missing incident | P8 missed without IDs, counted apart |
+|---|---|---|---|---|---|
+| 28,000 from 200,000 on | 0 | 15 | 3 | 4 | 34 |
+| 1,500 from 1,010,000 on, with repeated unclean elections | 1 skip, without IDs | 0 | 7 | 1 | 13 |
+
+The skips and repeats of the first kind of run have ended, but its rate of P8 misses has not fallen. Most of the 15, such as 200234, 201363 and 204193, have a recreated topic, and are not traced.
+Three earlier misses of about four records (253, 101078, 102661) were a killed worker's delayed batch from an earlier episode, which the oracle does not excuse.
 
 ## Next steps
 
