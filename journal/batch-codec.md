@@ -46,3 +46,19 @@ Such a record therefore gets a batch of its own in a compacted copy.
 Level 1 of gzip can make a record exceed the copy's `max.message.bytes`. My first plan was to compress it again at higher levels. No level
 is certain to match the producer's encoder, and the origin's limit may have been lowered since it accepted the record. The sink
 instead asks for a higher limit when the broker rejects a single record. A record without a key, which a compacted copy rejects, uses the same path.
+
+## Batches on arrays
+
+The decoder still wrapped each batch in Kafka's `MemoryRecords` twice, and read every byte through a `ByteBuffer`. It now reads the header and the records from the array.
+Markers, old formats and corrupt batches still go through Kafka's classes, which keeps their errors. Three alternating runs of a loop with the workers' JVM options, per record:
+
+| | Before, ns | After, ns | Allocated bytes |
+|---|---|---|---|
+| Fetch response to payload, one record of 1 KB per batch | 1,171, 1,190, 1,150 | 546, 572, 561 | 2,485 to 1,525 |
+| The same, ten records of 100 B per batch | 353, 367, 367 | 207, 203, 198 | 551 to 303 |
+| Queue to batch, 1 KB | 600, 603, 615 | 334, 359, 319 | 801 to 313 |
+| The same, 100 B | 555, 552, 529 | 231, 241, 239 | 800 to 312 |
+
+My first builder wrote to the array of its buffer. All unit tests passed and no record was copied, because a produce request has a direct buffer. The test now uses both kinds.
+
+What remains is mostly copying. A fetched batch and a received block keep their own arrays, so that one that waits does not retain a whole response or payload.
