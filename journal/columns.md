@@ -69,8 +69,32 @@ Nanoseconds per byte on a shared Xeon with the workers' JVM options; the best of
 
 Split frames with level 5 took 6.6 to 12 to encode. A cold JVM spends about 0.15 s more on its first ten payloads.
 
+## Recovery
+
+Trunk at c96977fe, with and without these commits and [those on arrays](batch-codec.md#batches-on-arrays), alternating.
+
+| `bench recovery --outage 60s` | Without | With |
+|---|---|---|
+| Full load on 32 vCPUs, three workers per site, one killed: recovery, s | 24.4, 17.5, 17.0 | 16.7, 18.9, 18.1 |
+| Budget used | 51%, 62%, 65% | 52%, 48%, 49% |
+| Workers' vCPUs | 11.4, 12.5, 12.2 | 11.7, 12.0, 11.6 |
+| Largest RSS, MB | 1,435, 1,485, 1,378 | 1,307, 1,270, 1,220 |
+| Maximum checkpoint age, s; every run violated P5, and the first also P1 | 13.5, 10.0, 13.6 | 11.6, 13.6, 11.9 |
+| 5% of the load and budget on four cores: recovery, s | 11.5, 12.8, 10.6 | 15.2, 9.7, 10.5 |
+| Ratio on the link | 5.1-5.4 | 5.8-5.9 |
+
+The hosts of the first run without and the second with columns were contended. In the run of 15.2 s, the producers' local writes stalled for up to 75 s before the cut, which violated P1 and P5 and enlarged the backlog; the cause was not traced.
+
+**The full load sends a fifth fewer bytes, and recovers no faster.** The link is half idle, so its bytes are not the limit. On separate machines, Harbor's senders waited for fetches 22-47% of the time,
+and everything from fetched batch to produced batch, without sockets, took about a fifth of the workers' CPU time.
+
+`bench drain --outage 25s --groups 30 --workers 1` gave 66 and 70 MB/s per core without the commits. The other four runs, including all three with them, exceeded my timeout of 110 s in their final check,
+so **the drain has no figure, and may have become slower**. Its target of 200 allows 5 µs per record. In a profile on four Xeon cores, zstd level 1 alone took 4.6 µs, copies 2 and the link threads 1.6, and the JIT compiler a third of the total.
+
 ## Wrong guesses
 
+- The number of pending jobs first fell whenever the connection was unwritable right after a job, which a large job also causes on a fast link. Senders then spent 39-60% instead of 24-44% of a small recovery in encoding.
+  The former limit of three applies again, unless the sender mostly waits for the link. The runs above precede this change, and it has no measurement.
 - I expected columns to halve the CPU time of level 1, because zstd gets a quarter of the bytes. The transposition costs 50 ns per field, and its profile is flat:
   tokenizing 24%, fixed widths 19%, dictionaries 11%, joining 23% and zstd 18%. The JVM's default inlining and trap limits changed little.
   Columns were therefore first used on every link (e7a494ad), and now only with a budget or while the link is the limit.

@@ -145,6 +145,10 @@ final class CompressionPolicy {
         tiers.forEach(tier -> tier.addSpareTime(-tier.encodingTimeWeight * nanos));
     }
 
+    boolean isEncoderIdle() {
+        return idleEncoder.active;
+    }
+
     Plan planPayload(Object2LongMap<String> sizesByTopic) {
         long payloadSize = 0;
         long incompressibleSize = 0;

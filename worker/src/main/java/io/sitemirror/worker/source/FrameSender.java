@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class FrameSender {
     private static final int MIN_FULL_PAYLOAD_SIZE = 256 << 10;
     private static final int MAX_FULL_PAYLOAD_SIZE = 1200 << 10;
-    private static final int MAX_PENDING_JOB_COUNT = 4;
+    private static final int MAX_PENDING_JOB_COUNT = 3;
 
     /** Payloads shrink if one blocks the connection for longer, because live records wait behind it. */
     private static final Duration MAX_BLOCKED_TIME = Duration.ofMillis(50);
@@ -51,9 +51,6 @@ final class FrameSender {
     private long nextLivePayloadNanos;
 
     private int fullPayloadSize = MIN_FULL_PAYLOAD_SIZE;
-
-    /** Rises while the link waits for the encoder. A limited link gets one large job at a time, which compresses best. */
-    private int maxPendingJobCount = 1;
 
     /** The end of the writer's payload that no job has taken yet. */
     private int unassignedBytes;
@@ -151,7 +148,9 @@ final class FrameSender {
     }
 
     private boolean canStartJob() {
-        return pipeline.getPendingJobCount() < maxPendingJobCount
+        // A sender that mostly waits for the link takes one large job at a time, which compresses best.
+        boolean parallel = fullPayloadSize > 2 * MIN_FULL_PAYLOAD_SIZE && !compression.isEncoderIdle();
+        return pipeline.getPendingJobCount() < (parallel ? MAX_PENDING_JOB_COUNT : 1)
                 && (unassignedBytes > 0 || heartbeatDue || canWriteBlock());
     }
 
@@ -192,9 +191,6 @@ final class FrameSender {
             encodedSize += frame.readableBytes();
             connection.send(frame);
         }
-        boolean encoderLimited = connection.isWritable() && result.size() > 2 * MIN_FULL_PAYLOAD_SIZE;
-        maxPendingJobCount =
-                Math.max(1, Math.min(MAX_PENDING_JOB_COUNT, maxPendingJobCount + (encoderLimited ? 1 : -1)));
         backlog.addEncodedBytes(encodedSize);
         activity.addSentBytes(result.size(), encodedSize);
         compression.addResult(plan, result.size(), encodedSize);
