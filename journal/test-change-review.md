@@ -456,3 +456,53 @@ A model that wrote none of the core read each removed or changed assertion of th
 | Over 15 expected failures became assertions | Stricter |
 
 **Not reviewed:** later changes of those tests, the new oracle of `SurvivorSimulation`, and the changes of the gateway's tests, one of which stops two test consumers differently after they had each lacked a record.
+
+## From `d54a2c5e` to `933f0a7b`, and the survivor oracle and gateway tests since `1088fcfc`
+
+A model that wrote none of these changes reviewed the net differences of both ranges. It ran unit tests and simulations, and only read the integration tests.
+The verdicts are derived from the code, unless they name a run.
+
+### Changes that are not as strict
+
+| Change | What can now pass | State |
+|---|---|---|
+| `e7a494ad`: two recorded frames replace the property `joinsEverySplitText` | Wrong decoding of 8 or more consecutive digits in a split frame of `023d4171`. Without `partSize += Long.BYTES` in `SplitFrame.joinText`, all 13 tests of `WireFormatTest` pass. | Open. The former inputs, encoded by that release, detect the defect in 44 of 100 seeds. The unchanged decoder passes all 100. |
+| `19147abf`: a failback in `GatewayFaultsIT` must succeed instead of being refused | A planned switch that ignores conflicting positions, or waits for its whole timeout. That was the only test of this refusal in `SiteReadiness.assessStatus`. | Open. The new expectation itself is stricter. |
+| `16c97e18`, `783914f7`: without history IDs, `SurvivorSimulation` excuses every missing lost record after any compaction, unanswered gap or returned tail | A missed fill from a peer for a compacted topic of a `023d4171` origin. The former exemptions named the compacted record, and ended with their episode. The count is printed, and has no limit. | Open. It is 0 for the default seeds, which the test could assert. So those seeds do not reproduce the known issue either. |
+| The same oracle accepts a wait for a dark origin after any earlier trim | A needless wait in a later episode, if it is reported as `longer_copy_at_peer` | Accepted: the other exemptions are gone or narrower, and the origin may now fail again before both sites know its state. |
+| `3c37ff44`: a copy may lack a record that any copy's cleaner has removed | A copy that omits such a record although it copies from the origin, which retains it | Accepted for a fill from a peer. The oracle does not know a record's source. |
+| `c2ff6a46`: `GroupChecker` permits a conflict if a removed offset is restored under a member; `ConcurrentRewindTest` expects it also for a member that has fetched the offset | Any later false conflict of that group, and repeats before it | Accepted: the twin skipped records, against P4. The exemption applied in 2 of seeds 0 to 299, and both had a conflict. |
+| `191fbe13`: in `HistorySimulation`, a restart after a deletion runs until it has committed | A defect that needs a restart without a commit. **The change followed the failure of seed 100594,** which still violates `REWIND_KEPT` without it. | Accepted: those logs equal a cleanup's, so the oracle was wrong. The wait has no timeout. |
+| `191fbe13`: `RaisedStartTest` expects a gap for a member's commit after a deletion | 20 or more repeats | Accepted: the twin skipped records. |
+| `13d18ec5`: `ClientSessionTest` compares a leader's ID modulo 100,000 | A wrong address hash in the ID | Accepted: the node's index is still exact. |
+| `7f08ee44`, `19147abf`: kcat is stopped with SIGKILL | A defect in kcat's last commit | Accepted: its `consume_cb` returns without printing once `conf.run` is 0, so the presumed cause exists. The Python consumer still closes in order, but only in `run-matrix`. |
+
+### Changes that keep their limits
+
+| Change | Verdict |
+|---|---|
+| `df8f5957`: the simulated coordinator delays a claim's write | With the former model, 32 of the 33 tests in the five position classes with a replication delay pass. The other is new in that commit. |
+| `8e72c1bd`: the batches of two tests in `PeerCopyTest` | As strict. With the former setup, the copy lacks only records 15 and 20, which 21 and 22 supersede. |
+| `191fbe13`: `ProgressTest` loses its exhaustive tests of the deleted union | Examples and simulations cover the union in `CheckpointSelector`. One offset too far fails 29 examples, and no union fails 7. |
+| `191fbe13`: the expected failure of an overtaken member commits 1 s earlier | The bug is narrower, and still listed. |
+| `PeerCopyTest` waits for a peer without brokers; `MissedTombstoneTest` blocks instead of passing a gap | Stricter. The former result of the first remains for a peer without workers. |
+| `RunbookIT` replaces the runbook test of `DocumentedExamplesIT` | It has the former assertions. Its commands run in the test's process. |
+| `CompressionPolicyTest`, `PagedQueryTest`, `ConnectionPoolTest`, `AdoptionAfterRecreationTest`, `RouteAccessTest`, `RouteConfigTest` | Each follows an intended change, and is as exact as before. |
+| `OffsetCommitHandlerTest`; the stranded tail in `GatewayFaultsIT`; the reports in `SurvivorSimulation` | Stricter |
+| Tests that left `ClientSessionTest`, and the gateway's `RouteTest` | Each has a successor. Without the order by slot, the worker's `RouteTest` fails. |
+| `c2715642`: the Python consumer finishes its loop after SIGTERM | As strict: the test's client had committed an unprinted record. |
+| `chaos` and `bench switch` use the automatic switch | No check is removed. `switch_s` includes the detection, so it is not comparable with `switch_command_s`. |
+| `9174acf1`, `96680133`: the gateway's groups start in turn, and `bench switch` writes less with many members | A lighter load, and no changed check. It does not show that hundreds of members can start at once. |
+
+### The proofs in data-safety-check.md
+
+These are arguments, and none was run.
+
+| Proof | Verdict |
+|---|---|
+| [A key of a lost tail](bugs/missed-tombstones.md): "All logs are equal" | **It holds only if no other site has both the tail and the later records.** A peer that was not cut off has received the tombstone in one history, and keeps the value in the other. Its copy decides the key; the repair reads only the origin. |
+| [Earlier records without Alter](copy-access.md#acls): a deletion "would destroy records that the origin holds" | **A trade-off.** Those records can be copied again, and the workers have Delete. The deletion costs redundancy, and the access of the permitted readers. It destroys only records that the origin no longer holds. |
+| [No design without the Delete ACL](copy-retention.md#why-no-design-holds-without-that-acl) | **It holds only because it excludes a refusal and an unlimited copy,** which both count as closed in that table. The time limit also fails without a raised retention: a size-limited or repartition topic only has to stop deleting while the site has no worker. |
+| A deleted origin without a time limit; an application's write to a copy; a partly written file | No counterexample. The last assumes that the files of `023d4171` stay valid, as it says. |
+
+**Not reviewed:** new tests, most changes to a test that was added within its range, and the position tests from `d09af061` to `d54a2c5e`.
