@@ -91,6 +91,23 @@ class WireFormatTest {
     }
 
     @Example
+    void joinsDigitRunsLongerThanAWordInAFrameOfRelease023d4171() throws IOException {
+        byte[] frame = HexFormat.of()
+                .parseHex("6100008d0000002b00000025000000000000005a28b52ffd00588c020092041018c0251daeaaaaaac2f7"
+                        + "8376db0e043c6c29e5de64e3fe9f2365ffbf4ffeffb6ef8bca9bca4a099c50c8409300a17a6a06f59045"
+                        + "95384410ce2c249ab0bc4d0105008000206ea9c402181104400128b52ffd005858010032383135313738"
+                        + "333131323334353637383337323439333932363238393432323334353637383938353931280100633361"
+                        + "62386666306538616430376464336535623765393935633166306134643236623863");
+
+        try (FrameDecoder decoder = new FrameDecoder()) {
+            assertThat(decodeText(decoder, frame))
+                    .isEqualTo("t=17040672001234567,k=9f86d081884c7d659a2feaa0,"
+                            + "t=28151783112345678,k=c3ab8ff13720e8ad9047dd39,"
+                            + "t=39262894223456789,k=e5b7e9985915c1f0a4d26b8c,");
+        }
+    }
+
+    @Example
     void columnsShrinkEventsWithUniqueIdentifiers() {
         try (FrameEncoder encoder = new FrameEncoder()) {
             Map<Compression, Integer> sizes =

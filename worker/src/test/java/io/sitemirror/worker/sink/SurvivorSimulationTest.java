@@ -1,11 +1,13 @@
 package io.sitemirror.worker.sink;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sitemirror.worker.testing.Seeds;
 import io.sitemirror.worker.testing.TestConfigs;
 import java.util.Random;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -22,14 +24,21 @@ class SurvivorSimulationTest {
     }
 
     private static void runSeeds(int seedCount, Consumer<SurvivorSimulation> episodes) {
-        AtomicInteger missedSeedCount = new AtomicInteger();
+        Set<Long> missedSeeds = new ConcurrentSkipListSet<>();
         Seeds.runAll(seedCount, seed -> {
             try (SurvivorSimulation simulation = new SurvivorSimulation(new Random(new Random(seed).nextLong()))) {
                 episodes.accept(simulation);
-                missedSeedCount.addAndGet(simulation.hasLackedHistoryIds() ? 1 : 0);
+                if (simulation.hasLackedHistoryIds()) {
+                    missedSeeds.add(seed);
+                }
             }
         });
-        System.out.printf("%s seeds missed P8 with an origin that assigns no history IDs%n", missedSeedCount);
+        System.out.printf("%s seeds missed P8 with an origin that assigns no history IDs%n", missedSeeds.size());
+        // Other seeds than the default ones can reach the limit in docs/known-issues.md.
+        assertThat(missedSeeds)
+                .as("default seeds that miss P8 without history IDs")
+                .filteredOn(seed -> seed >= 0 && seed < seedCount)
+                .isEmpty();
     }
 
     @Test
