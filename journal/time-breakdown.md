@@ -26,26 +26,30 @@ A sender's states are from the workers' `Sent a backlog` log lines, weighted by 
 
 ## The table
 
-| | `d54a2c5e` |
-|---|---|
-| Outage | 181 s |
-| **Recovery / limit** | **186 s / 42 s** |
-| Budget used | 36% |
-| *Phase: workers finished, half / 90% / last* | |
-| Checkpoints within 10 s after the link's return | 8 / 20 / 20 s |
-| Copies current | 135 / 187 / 187 s |
-| North's copies current after its brokers' return | 76 / 76 / 76 s |
-| North's workers report current checkpoints | 143 / 160 / 160 s |
-| *Single requests: median / slowest 1% / slowest* | |
-| Checkpoint age, worst shard of the load | 1.3 / 18.9 / **55** s |
-| Copy lag between North and East in the recovery, worst shard | not recorded / 0.54 s |
-| *During the recovery* | |
-| Workers' machines: user / kernel / disk / withheld / idle | 20 / 20 / 0 / 10 / 50% |
-| Brokers' machines: the same | 24 / 25 / 0.5 / 6 / 45% |
-| Senders: encoding / waiting for the link / the target / fetches | 15 / 11 / 5 / **67**% |
-| Promises | **P5 missed; P1's time bound missed in the transactional shards.** P2, P3, P4 and P7 held; the busiest second had 85% of the budget. |
+Each column is one run on other machines, with all changes up to that commit, so no column shows one change by itself. The second and third had temporary traces in the workers, and the third ran before a rebase.
 
-With eight workers, the 90% are the last one.
+| | `d54a2c5e` | `e7a494ad` | `5c076f23` |
+|---|---|---|---|
+| Outage | 181 s | 181 s | 181 s |
+| **Recovery / limit** | **186 / 42 s** | **67 / 41 s** | **58 / 41 s** |
+| Budget used / in the busiest second | 36 / 85% | 55 / 90% | 60 / 91% |
+| Compression ratio of the backlog | 3.1 | 3.5 | 3.7 |
+| *Workers finished: half / 90% / last, in seconds* | | | |
+| Checkpoints within 10 s after the link's return | 8 / 20 / 20 | 6 / 26 / 26 | 4 / 14 / 14 |
+| Copies within 2.5 s | 135 / 187 / 187 | 53 / 63 / 63 | 52 / 59 / 59 |
+| North's copies, after its brokers listen | 76 / 76 / 76 | 26 / 27 / 27 | 24 / 26 / 26 |
+| North's checkpoints, by its workers' reports | 143 / 160 / 160 | 34 / 35 / 35 | 33 / 36 / 36 |
+| *Single requests, in the worst shard of the load, in seconds* | | | |
+| Checkpoint age over the whole run: median / slowest 1% / slowest | 1.3 / 18.9 / **55** | 1.3 / 17.9 / **32** | 1.2 / 17.3 / **34** |
+| Copy lag between North and East in the recovery: slowest 1% | 0.54 | 1.27 | 1.04 |
+| *During the recovery, in %* | | | |
+| Workers' machines: user / kernel / disk / withheld / idle | 20 / 20 / 0 / 10 / 50 | 21 / 20 / 0 / 12 / 46 | 23 / 21 / 0 / 7 / 49 |
+| Brokers' machines: the same | 24 / 25 / 0.5 / 6 / 45 | 22 / 23 / 0.5 / 11 / 44 | 25 / 25 / 0.5 / 6 / 45 |
+| Senders: encoding / waiting for the link / the target / fetches | 15 / 11 / 5 / **67** | 20 / 34 / 6 / 38 | 21 / 44 / 8 / 25 |
+| Promises missed | **P5; P1's time bound** | **The same** | **The same** |
+
+With eight workers, or North's three, the 90% are the last one. The workers' machines include that of the killed worker. P2, P3, P4, P6 and P7 held in every run, and no moved group skipped a record.
+From the second run on, Harbor was cut off again for the 21 s before North's failure, and P8 held: its 290,000 missing records began to arrive from East after 5 s, and had all arrived after 8 s.
 
 ### `d54a2c5e`: the system waits
 
@@ -62,3 +66,16 @@ Undisturbed, a worker took 1.0 to 1.4 cores for 9,000 records and 9,000 position
 The transactional producers reached only 54% and 67% of their rate, and their writes took up to 28 s. Each transaction covers all 40 brokers, and so waits for the slowest one's marker. Meanwhile the brokers rejected
 the next transaction's first batch, and the four behind it as out of order. Harbor's producer was as slow during the cut, when its workers copied and committed nothing.
 Wrong guess: that those rejections were the limit. With one request in flight, in the second run, the producers reached 54% and 44%, so the load is as before.
+
+### `e7a494ad`: the takeover and the tail
+
+The throttle [now needs measured contention](backlog-contention.md), commits get [more connections](position-overload.md), and backlogs travel as [columns](columns.md).
+The link was still mostly idle until 21 s, when Harbor's first import ended, and then carried 280 to 350 Mbit/s. The last worker had more work left: Harbor's other one had finished sending 15 s earlier.
+
+### `5c076f23`: no tail
+
+The link was nearly idle from 5 to 11 s, for the first import and the takeover. It then carried 270 to 360 Mbit/s until all workers finished, within 12 s of each other. The direction from Harbor,
+which two workers send instead of six, was last. The checker's oldest position was about 10 s old at the link's return, and at most 8.5 s in the backlog.
+The maximum of 34 s is North's return, at which [one thread per worker](position-overload.md#separate-machines) loads all positions.
+
+In the last two runs, all 300 topics were created within seconds, and some first writes of the stock producers took 10 to 19 s. That is not traced, and has no control without workers.
