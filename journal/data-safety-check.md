@@ -120,3 +120,5 @@ This table was made by reading the code and the names of the tests, not by break
 | `__consumer_offsets` is hidden; a quota throttles the workers or delays a batch | Named; the delayed batch is not sent | `TopicReconciliationIT.namesTheOffsetsTopicIfItMayNotBeDescribed`, `ClusterCheckIT.workerNamesAQuotaThatThrottlesIt`, `BrokerClientTest` |
 | A failed compression leaks native memory | Fixed | `BatchCompressorTest` |
 | A fence never completes; a record exceeds the heap's share; 200 codec changes; a pattern in the file backtracks; an import locks out anonymous workers | Still delay, and are [listed](../docs/known-issues.md) | |
+
+[A review](test-change-review.md) broke three of the linked proofs: for a tombstone in a lost tail, for earlier records without the Alter ACL, and for expiry without the Delete ACL. Those rows are open.
