@@ -21,7 +21,7 @@ public final class SiteReadiness {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
     private static final long POLL_INTERVAL_MS = 500;
 
-    private record Failures(List<String> reasons, boolean awaitable) {}
+    record Failures(List<String> reasons, boolean awaitable) {}
 
     private SiteReadiness() {}
 
@@ -59,7 +59,7 @@ public final class SiteReadiness {
         return new Failures(failures, true);
     }
 
-    private static Failures assessStatus(SiteStatus status) {
+    static Failures assessStatus(SiteStatus status) {
         List<String> reasons = new Readiness(status, List.of(), Set.of()).getFailures();
         if (reasons.equals(new Readiness(status, List.of(), Set.of(Readiness.Condition.CONFLICT)).getFailures())) {
             return new Failures(reasons, !reasons.isEmpty());

@@ -5,7 +5,6 @@ import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 import static org.assertj.core.api.InstanceOfAssertFactories.list;
 
 import io.sitemirror.worker.status.SiteStatus;
-import java.lang.reflect.Method;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -16,7 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SiteReadinessTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void refusesConflictingPositionsWithoutWaiting(boolean hasLeader) throws ReflectiveOperationException {
+    void refusesConflictingPositionsWithoutWaiting(boolean hasLeader) {
         assertThat(assessStatus(hasLeader, Map.of("position_conflict", 1)))
                 .hasFieldOrPropertyWithValue("awaitable", false)
                 .extracting("reasons", list(String.class))
@@ -25,27 +24,23 @@ class SiteReadinessTest {
     }
 
     @Test
-    void waitsForAnAssignment() throws ReflectiveOperationException {
+    void waitsForAnAssignment() {
         assertThat(assessStatus(false, Map.of()))
                 .hasFieldOrPropertyWithValue("awaitable", true)
                 .hasFieldOrPropertyWithValue("reasons", List.of("The workers have no assignment yet."));
     }
 
     @Test
-    void acceptsAReadySiteWithoutWaiting() throws ReflectiveOperationException {
+    void acceptsAReadySiteWithoutWaiting() {
         assertThat(assessStatus(true, Map.of()))
                 .hasFieldOrPropertyWithValue("awaitable", false)
                 .hasFieldOrPropertyWithValue("reasons", List.of());
     }
 
-    /** Calls the private method, because the public one needs a running worker. */
-    private static Object assessStatus(boolean hasLeader, Map<String, Integer> problemCounts)
-            throws ReflectiveOperationException {
+    private static SiteReadiness.Failures assessStatus(boolean hasLeader, Map<String, Integer> problemCounts) {
         List<SiteStatus.Worker> workers = List.of(new SiteStatus.Worker("worker-0:7400", hasLeader, true));
         SiteStatus status = new SiteStatus(
                 "north", workers, List.of(), List.of(), List.of(), List.of(), problemCounts, List.of(), Map.of());
-        Method method = SiteReadiness.class.getDeclaredMethod("assessStatus", SiteStatus.class);
-        method.setAccessible(true);
-        return method.invoke(null, status);
+        return SiteReadiness.assessStatus(status);
     }
 }
