@@ -26,6 +26,7 @@
         <include>CONTRIBUTING.md</include>
         <include>journal/**</include>
         <include>worker/src/main/protobuf/**</include>
+        <include>worker/src/main/java/**/ColumnFormat.java</include>
       </includes>
     </fileSet>
     <fileSet>
