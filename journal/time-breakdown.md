@@ -28,28 +28,28 @@ A sender's states are from the workers' `Sent a backlog` log lines, weighted by 
 
 Each column is one run on other machines, with all changes up to that commit, so no column shows one change by itself. The second and third had temporary traces in the workers, and the third ran before a rebase.
 
-| | `d54a2c5e` | `e7a494ad` | `5c076f23` |
-|---|---|---|---|
-| Outage | 181 s | 181 s | 181 s |
-| **Recovery / limit** | **186 / 42 s** | **67 / 41 s** | **58 / 41 s** |
-| Budget used / in the busiest second | 36 / 85% | 55 / 90% | 60 / 91% |
-| Compression ratio of the backlog | 3.1 | 3.5 | 3.7 |
-| *Workers finished: half / 90% / last, in seconds* | | | |
-| Checkpoints within 10 s after the link's return | 8 / 20 / 20 | 6 / 26 / 26 | 4 / 14 / 14 |
-| Copies within 2.5 s | 135 / 187 / 187 | 53 / 63 / 63 | 52 / 59 / 59 |
-| North's copies, after its brokers listen | 76 / 76 / 76 | 26 / 27 / 27 | 24 / 26 / 26 |
-| North's checkpoints, by its workers' reports | 143 / 160 / 160 | 34 / 35 / 35 | 33 / 36 / 36 |
-| *Single requests, in the worst shard of the load, in seconds* | | | |
-| Checkpoint age over the whole run: median / slowest 1% / slowest | 1.3 / 18.9 / **55** | 1.3 / 17.9 / **32** | 1.2 / 17.3 / **34** |
-| Copy lag between North and East in the recovery: slowest 1% | 0.54 | 1.27 | 1.04 |
-| *During the recovery, in %* | | | |
-| Workers' machines: user / kernel / disk / withheld / idle | 20 / 20 / 0 / 10 / 50 | 21 / 20 / 0 / 12 / 46 | 23 / 21 / 0 / 7 / 49 |
-| Brokers' machines: the same | 24 / 25 / 0.5 / 6 / 45 | 22 / 23 / 0.5 / 11 / 44 | 25 / 25 / 0.5 / 6 / 45 |
-| Senders: encoding / waiting for the link / the target / fetches | 15 / 11 / 5 / **67** | 20 / 34 / 6 / 38 | 21 / 44 / 8 / 25 |
-| Promises missed | **P5; P1's time bound** | **The same** | **The same** |
+| | `d54a2c5e` | `e7a494ad` | `5c076f23` | `8c8759f8` |
+|---|---|---|---|---|
+| Outage | 181 s | 181 s | 181 s | **1,809 s** |
+| **Recovery / limit** | **186 / 42 s** | **67 / 41 s** | **58 / 41 s** | **522 / 403 s** |
+| Budget used / in the busiest second | 36 / 85% | 55 / 90% | 60 / 91% | 63 / 91% |
+| Compression ratio of the backlog | 3.1 | 3.5 | 3.7 | 3.6 |
+| *Workers finished: half / 90% / last, in seconds* | | | | |
+| Checkpoints within 10 s after the link's return | 8 / 20 / 20 | 6 / 26 / 26 | 4 / 14 / 14 | 6 / 21 / 21 |
+| Copies within 2.5 s | 135 / 187 / 187 | 53 / 63 / 63 | 52 / 59 / 59 | 363 / 507 / 507 |
+| North's copies, after its brokers listen | 76 / 76 / 76 | 26 / 27 / 27 | 24 / 26 / 26 | 36 / 194 / 194 |
+| North's checkpoints, by its workers' reports | 143 / 160 / 160 | 34 / 35 / 35 | 33 / 36 / 36 | 42 / 152 / 152 |
+| *Single requests, in the worst shard of the load, in seconds* | | | | |
+| Checkpoint age over the whole run: median / slowest 1% / slowest | 1.3 / 18.9 / **55** | 1.3 / 17.9 / **32** | 1.2 / 17.3 / **34** | 1.3 / 51.0 / **152** |
+| Copy lag between North and East in the recovery: slowest 1% | 0.54 | 1.27 | 1.04 | 4.13 |
+| *During the recovery, in %* | | | | |
+| Workers' machines: user / kernel / disk / withheld / idle | 20 / 20 / 0 / 10 / 50 | 21 / 20 / 0 / 12 / 46 | 23 / 21 / 0 / 7 / 49 | 21 / 21 / 0 / 12 / 46 |
+| Brokers' machines: the same | 24 / 25 / 0.5 / 6 / 45 | 22 / 23 / 0.5 / 11 / 44 | 25 / 25 / 0.5 / 6 / 45 | 19 / 23 / 0.6 / 16 / 42 |
+| Senders: encoding / waiting for the link / the target / fetches | 15 / 11 / 5 / **67** | 20 / 34 / 6 / 38 | 21 / 44 / 8 / 25 | 19 / 42 / 20 / 17 |
+| Promises missed | **P5; P1's time bound** | **The same** | **The same** | **The same; P1, P2 and P7 for 16 records** |
 
-With eight workers, or North's three, the 90% are the last one. The workers' machines include that of the killed worker. P2, P3, P4, P6 and P7 held in every run, and no moved group skipped a record.
-From the second run on, Harbor was cut off again for the 21 s before North's failure, and P8 held: its 290,000 missing records began to arrive from East after 5 s, and had all arrived after 8 s.
+With eight workers, or North's three, the 90% are the last one. The workers' machines include that of the killed worker. The other promises held in every run, and no moved group skipped a record.
+From the second run on, Harbor was cut off again for the 21 s before North's failure, and P8 held: its 270,000 to 300,000 missing records began to arrive from East after 5 s, and had all arrived after 8 to 11 s.
 
 ### `d54a2c5e`: the system waits
 
@@ -78,4 +78,31 @@ The link was nearly idle from 5 to 11 s, for the first import and the takeover. 
 which two workers send instead of six, was last. The checker's oldest position was about 10 s old at the link's return, and at most 8.5 s in the backlog.
 The maximum of 34 s is North's return, at which [one thread per worker](position-overload.md#separate-machines) loads all positions.
 
-In the last two runs, all 300 topics were created within seconds, and some first writes of the stock producers took 10 to 19 s. That is not traced, and has no control without workers.
+In the last three runs, all 300 topics were created within seconds, and some first writes of the stock producers took 10 to 19 s. That is not traced, and has no control without workers.
+
+### `8c8759f8`: the whole outage of 30 minutes
+
+This is the main job at its full size, except that no group moved through a gateway. The hosts were busier: a third of the brokers lost over 20% of their CPU.
+
+| Seconds after the link's return | Link, Mbit/s | State |
+|---|---|---|
+| 0 to 320 | 230 to 330 | All workers have a backlog |
+| 320 to 440 | 170 to 270 | Half of the workers have finished |
+| 440 to 522 | 80 to 190 | Only the direction to Harbor has a backlog, which one worker of East sends last |
+
+**Why the last were last.** One worker of North and one of East sent a quarter to a third as much as their neighbors until those had finished, and then sent alone, at about 100 Mbit/s. The first lost 42% of its CPU; the second was a normal machine.
+The cause of the uneven shares is not traced. **P5 was missed for most of the backlog**, with ages of 15 to 35 s and once 63 s, which no outage of 181 s had shown.
+
+North's return took 152 s for the same slow worker, against 42 s for the other two. It kept its share of the shards.
+
+**16 records of a transactional producer were acknowledged, and missing from North's own log after its return**, and therefore from both copies, of 205 million. They were detected when North's brokers answered again.
+The workers write to no origin, so the candidates are Kafka's recovery from the kill of all brokers, and the load's producer. It is not traced, and the brokers' logs were not kept.
+
+## What stands in the way
+
+| Aim | Obstacle | Measurement |
+|---|---|---|
+| Recovery within 1.15 times the limit; it is 1.3 to 1.4 | Uneven shares and their tail; the first import | A link at 45 to 68% for 120 s, and then lower; 6 to 11 idle seconds |
+| | Senders fill only 75 to 85% of the budget | They wait for the link for 42% of the time, and otherwise for the target, fetches and encoding alike |
+| P5 | A slow machine keeps its shards, and all of a worker's positions share one thread | 152 s against 42 s at one return |
+| | Ages in a long backlog | Not traced; the machines were 42 to 46% idle |
