@@ -1,8 +1,8 @@
 package io.sitemirror.testbed.bench;
 
 import io.sitemirror.gateway.GatewayStatus;
-import io.sitemirror.gateway.api.ListenerRole;
 import io.sitemirror.testbed.checker.GatewayHistory;
+import io.sitemirror.testbed.launcher.GatewayRoute;
 import io.sitemirror.testbed.launcher.Testbed;
 import io.sitemirror.testbed.load.GatewayClients;
 import io.sitemirror.testbed.load.GatewayClients.Protocol;
@@ -31,20 +31,34 @@ public final class GatewayRun implements AutoCloseable {
     private static final Duration DELIVERY_TIMEOUT = Duration.ofSeconds(90);
 
     private final Experiment experiment;
-    private final Testbed testbed;
+    private final Map<String, String> bootstrapServers;
+    private final GatewayRoute route;
     private final GatewayClients.Options options;
     private final GatewayHistory history;
     private final GatewayClients clients;
 
     /** Starts a group of each protocol that all sites support. */
     public GatewayRun(Experiment experiment) {
-        this(experiment, listProtocols(experiment.getTestbed()).size(), GROUP_SIZE, RECORDS_PER_SECOND);
+        this(
+                experiment,
+                experiment.getTestbed().getBootstrapServers(),
+                GatewayRoute.forTestbed(experiment.getTestbed()),
+                listProtocols(experiment).size(),
+                GROUP_SIZE,
+                RECORDS_PER_SECOND);
     }
 
-    GatewayRun(Experiment experiment, int groupCount, int groupSize, int recordsPerSecond) {
+    GatewayRun(
+            Experiment experiment,
+            Map<String, String> bootstrapServers,
+            GatewayRoute route,
+            int groupCount,
+            int groupSize,
+            int recordsPerSecond) {
         this.experiment = experiment;
-        testbed = experiment.getTestbed();
-        options = new GatewayClients.Options(groupCount, groupSize, recordsPerSecond, listProtocols(testbed));
+        this.bootstrapServers = bootstrapServers;
+        this.route = route;
+        options = new GatewayClients.Options(groupCount, groupSize, recordsPerSecond, listProtocols(experiment));
         experiment.printStep(String.format(
                 Locale.ROOT,
                 "Starting a producer and %,d consumers that know only the gateways",
@@ -56,11 +70,7 @@ public final class GatewayRun implements AutoCloseable {
         }
         history = experiment.getChecker().createGatewayHistory(groupSize);
         clients = new GatewayClients(
-                options,
-                testbed.getGatewayServers(ListenerRole.CONSUMERS),
-                testbed.getGatewayServers(ListenerRole.PRODUCERS),
-                history,
-                experiment.getClock());
+                options, route.consumerServers(), route.producerServers(), history, experiment.getClock());
     }
 
     /** Waits until every group reads every partition. Each later record must reach all groups. */
@@ -73,7 +83,7 @@ public final class GatewayRun implements AutoCloseable {
 
     /** Returns the site that the first gateway follows, or null if that does not answer or knows none. */
     public @Nullable String findActiveSite() {
-        return testbed.fetchGatewayStatus(0).map(GatewayStatus::activeSite).orElse(null);
+        return route.fetchStatus().map(GatewayStatus::activeSite).orElse(null);
     }
 
     /** Waits until every group has received a new record of every partition. */
@@ -116,7 +126,7 @@ public final class GatewayRun implements AutoCloseable {
                 "the last records arrive",
                 () -> history.haveAllReceived(acknowledged) || experiment.getTimeMs() > deadlineMs);
         GatewayHistory.Result result = history.finish(
-                testbed.getBootstrapServers().values().stream()
+                bootstrapServers.values().stream()
                         .map(GatewayClients::readOrigin)
                         .toList(),
                 experiment.getTimeMs());
@@ -156,13 +166,18 @@ public final class GatewayRun implements AutoCloseable {
     }
 
     private Admin createAdmin(String site) {
-        return Admin.create(Map.of("bootstrap.servers", testbed.getBootstrapServers(site)));
+        return Admin.create(Map.of("bootstrap.servers", Objects.requireNonNull(bootstrapServers.get(site))));
     }
 
-    /** Kafka 3 lacks KIP-848. */
-    private static List<Protocol> listProtocols(Testbed testbed) {
-        boolean hasKafka3 = Testbed.SITES.stream()
-                .anyMatch(site -> testbed.getOptions().getBrokerVersion(site).startsWith("3."));
+    /** Kafka 3 lacks KIP-848. External sites must have it. */
+    private static List<Protocol> listProtocols(Experiment experiment) {
+        boolean hasKafka3 = experiment.hasTestbed()
+                && Testbed.SITES.stream()
+                        .anyMatch(site -> experiment
+                                .getTestbed()
+                                .getOptions()
+                                .getBrokerVersion(site)
+                                .startsWith("3."));
         return Stream.of(Protocol.values())
                 .filter(protocol -> protocol != Protocol.KIP_848 || !hasKafka3)
                 .toList();

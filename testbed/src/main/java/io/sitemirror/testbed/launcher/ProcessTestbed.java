@@ -1,14 +1,11 @@
 package io.sitemirror.testbed.launcher;
 
-import io.sitemirror.gateway.GatewayMain;
 import io.sitemirror.gateway.api.ListenerRole;
 import io.sitemirror.testbed.launcher.ProcessTable.Signal;
 import io.sitemirror.testbed.shaper.ByteCounts;
 import io.sitemirror.testbed.shaper.LinkShape;
 import io.sitemirror.testbed.shaper.ShaperClient;
 import io.sitemirror.testbed.shaper.TrafficSeries;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -262,20 +259,7 @@ final class ProcessTestbed implements Testbed {
 
     @Override
     public void switchRoute(String site, boolean force) {
-        StringWriter output = new StringWriter();
-        int exitCode = GatewayMain.createCommandLine()
-                .setOut(new PrintWriter(output))
-                .setErr(new PrintWriter(output))
-                .execute(
-                        "switch",
-                        "--config=" + getConfigFile(),
-                        "--route=" + ROUTE,
-                        "--to=" + site,
-                        "--force=" + force);
-        if (exitCode != 0) {
-            throw new IllegalStateException(
-                    "switch to " + site + " failed: " + output.toString().strip());
-        }
+        GatewayRoute.forTestbed(this).switchTo(site, force);
     }
 
     @Override

@@ -149,8 +149,7 @@ public interface Testbed extends AutoCloseable {
 
     /** Returns a gateway's status if it answers. */
     default Optional<GatewayStatus> fetchGatewayStatus(int index) {
-        return Io.fetchPage(getGatewayHttpUri(index).resolve("/status"))
-                .map(body -> Io.callUnchecked(() -> Json.decode(body, GatewayStatus.class)));
+        return GatewayRoute.fetchStatus(getGatewayHttpUri(index));
     }
 
     /** Sends SIGKILL and waits for the exit. */
