@@ -218,7 +218,7 @@
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
           <!-- One JVM per five cores, and at least one. -->
           <forkCount>0.2C</forkCount>
-          <!-- With the default inlining, compilation takes a third of the CPU time; see journal/testbed-start-up.md. -->
+          <!-- With the default inlining, compilation takes a third of the CPU time. -->
           <argLine>${test.jvm.options} -XX:FreqInlineSize=80 -XX:InlineSmallCode=700 -XX:MaxInlineLevel=6</argLine>
           <includes>
             <!-- The default also matches Test*, and so the integration tests named Testbed*IT. -->

@@ -13,7 +13,7 @@ public final class KnownBug {
     /**
      * Passes only if {@code assertion} throws an {@link AssertionError} whose message contains {@code expectedMessage}.
      *
-     * @param slug names the bug's file, {@code journal/bug-SLUG.md}
+     * @param slug names the bug's file, {@code journal/bugs/SLUG.md}
      */
     public static void expectFailure(String slug, String expectedMessage, Assertion assertion) {
         if (expectedMessage.isBlank()) {

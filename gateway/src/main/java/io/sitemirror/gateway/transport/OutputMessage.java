@@ -12,7 +12,7 @@ import org.apache.kafka.common.protocol.types.RawTaggedField;
 
 /**
  * A message that is only sent, and serializes itself in one pass. Kafka's generated classes need two passes and several
- * objects per partition, which is too slow for Fetch; see journal/gateway-fetch-cost.md.
+ * objects per partition, which is too slow for Fetch.
  */
 public abstract class OutputMessage implements ApiMessage {
     private final ApiKeys api;

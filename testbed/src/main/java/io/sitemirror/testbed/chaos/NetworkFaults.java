@@ -96,8 +96,7 @@ final class NetworkFaults {
     }
 
     private void waitForFirstPositions() throws InterruptedException {
-        // No replicator can move a position that never left its site; see
-        // journal/bugs/move-before-first-translation.md.
+        // No replicator can move a position that never left its site.
         context.experiment.waitUntil(
                 "every group has its first positions",
                 Experiment.STEP_TIMEOUT,

@@ -41,7 +41,7 @@ public final class DemoCommand implements Callable<Integer> {
 
     private static final int MIN_CORE_COUNT_FOR_DEFAULT_LOAD = 8;
 
-    /** Requests cost the CPU time, and bytes fill the budget; see journal/testbed-start-up.md. */
+    /** Requests cost the CPU time, and bytes fill the budget. */
     private static final Map<String, Object> SMALL_MACHINE_OPTIONS = Map.of(
             "--scale",
             DEFAULT_SCALE,

@@ -10,7 +10,7 @@ import java.util.Map;
 
 /**
  * Class-data sharing archives for the small profile, one for the workers and one for the current broker version. All
- * testbeds of a checkout share them; see journal/build-time.md.
+ * testbeds of a checkout share them.
  */
 record ClassArchives(TestbedOptions options, TestbedDirectory directory) {
     private static final Path ROOT = Classpaths.resolveInCheckout("testbed/target/class-archives");

@@ -9,7 +9,7 @@ record JavaCommand(List<String> jvmOptions, String classpath, String mainClass, 
     static final String EXECUTABLE =
             Path.of(System.getProperty("java.home"), "bin", "java").toString();
 
-    /** Trades peak speed for start-up time and memory; see journal/testbed-start-up.md. */
+    /** Trades peak speed for start-up time and memory. */
     static final List<String> FAST_START_OPTIONS = List.of(
             "-XX:TieredStopAtLevel=1",
             "-XX:+UseSerialGC",

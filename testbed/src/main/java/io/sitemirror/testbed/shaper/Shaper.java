@@ -11,7 +11,7 @@ final class Shaper implements AutoCloseable {
     /** One minute less than the counters retain, so that no interval is overwritten while it is read. */
     private static final int MAX_SERIES_LENGTH = FlowCounter.MAX_INTERVAL_COUNT - 60_000 / FlowCounter.INTERVAL_MILLIS;
 
-    /** Precise ticks take 2% of a core per link; see journal/build-time.md. */
+    /** Precise ticks take 2% of a core per link. */
     private static final long COARSE_TICK_NANOS = 20_000_000;
 
     private final long originNanos = System.nanoTime();

@@ -12,8 +12,8 @@ import java.util.concurrent.CompletableFuture;
 import org.slf4j.LoggerFactory;
 
 /**
- * Initializes the libraries concurrently while a worker parses its arguments and configuration; see {@code
- * journal/fault-tests.md}. Two threads that enter one library can deadlock in its class initializers, so its first user waits.
+ * Initializes the libraries concurrently while a worker parses its arguments and configuration. Two threads that
+ * enter one library can deadlock in its class initializers, so its first user waits.
  */
 final class LibraryPreloader {
     private static CompletableFuture<Void> netty = CompletableFuture.completedFuture(null);

@@ -120,8 +120,7 @@ final class GroupMember {
         if (memberId.equals(GroupProtocol.NO_MEMBER_ID)) {
             // Kafka 3.9 reverts a static member's replacement if storing it times out, even several generations later.
             // That
-            // can abort the broker's next leader change and leave partitions without a leader; see
-            // journal/fault-tests.md.
+            // can abort the broker's next leader change and leave partitions without a leader.
             protocol.removeMember(
                     context.self().address().toString(),
                     "the worker is joining",

@@ -11,7 +11,7 @@ import java.util.function.Supplier;
 
 /**
  * Raises a newly started worker's capacity in steps, because code that is not yet compiled cannot load and carry a full
- * share at once. A step ends when the worker has caught up with its shards. See {@code journal/gradual-handover.md}.
+ * share at once. A step ends when the worker has caught up with its shards.
  */
 public final class WarmUp {
     static final Duration SAMPLE_INTERVAL = Duration.ofMillis(250);

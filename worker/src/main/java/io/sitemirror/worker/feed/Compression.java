@@ -1,7 +1,7 @@
 package io.sitemirror.worker.feed;
 
 /**
- * The encodings of a payload, by ascending CPU cost; journal/columns.md has the measurements. A payload that cannot be
+ * The encodings of a payload, by ascending CPU cost. A payload that cannot be
  * sent as columns is sent as rows, at the same zstd level.
  */
 public enum Compression {

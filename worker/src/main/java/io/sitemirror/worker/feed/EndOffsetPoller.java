@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Asks an origin worker for the end offsets of lagging streams. It has a control connection of its own, because on a
- * congested link the data lane delivers offsets that are minutes old; see {@code journal/backlog-reports.md}.
+ * congested link the data lane delivers offsets that are minutes old.
  */
 final class EndOffsetPoller implements ConnectionHandler {
     private static final Duration INTERVAL = Duration.ofSeconds(1);

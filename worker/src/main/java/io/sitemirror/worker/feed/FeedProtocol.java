@@ -3,7 +3,7 @@ package io.sitemirror.worker.feed;
 import io.sitemirror.worker.kafka.fetch.RecordSizeLimit;
 import java.util.List;
 
-/** Constants that both ends of the data lane agree on. docs/data-lane.md specifies the format. */
+/** Constants that both ends of the data lane agree on. The package comment specifies the format. */
 public final class FeedProtocol {
     public static final int VERSION = 1;
 

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The records of one block, as its bytes and an index into them. A backlog keeps tens of thousands of records queued,
- * and a garbage collection pause grows with the number of their objects; see {@code journal/garbage-collection.md}.
+ * and a garbage collection pause grows with the number of their objects.
  *
  * <p>A span is a field's start in its high 32 bits and its size in the low ones, or {@link #NULL_SPAN}.
  */

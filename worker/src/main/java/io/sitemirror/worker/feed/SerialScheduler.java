@@ -9,7 +9,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Queues its tasks itself, and keeps at most one in the queue of {@code delegate}. The frames of a backlog then delay neither
- * other connections nor broker responses; see {@code journal/takeover-cost.md}.
+ * other connections nor broker responses.
  */
 final class SerialScheduler implements Scheduler {
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();

@@ -7,7 +7,7 @@ import org.apache.kafka.common.memory.MemoryPool;
 
 /**
  * Reuses the large request and response buffers of one event loop, which would otherwise be half of what a backlog
- * allocates; see {@code journal/garbage-collection.md}. It never refuses, and a buffer that is not released is garbage.
+ * allocates. It never refuses, and a buffer that is not released is garbage.
  */
 @SuppressWarnings("ByteBufferBackingArray") // A released buffer gives up its whole array.
 public final class BufferRecycler implements MemoryPool {

@@ -36,7 +36,7 @@ final class ClusterMetadataService {
     private static final Duration BOOTSTRAP_TIMEOUT = Duration.ofSeconds(2);
     private static final int POLLED_BROKER_COUNT = 2;
 
-    /** See {@code journal/backlog-contention.md}. */
+    /** Requests count as queued at a broker if a poll takes this much longer than the shortest one. */
     private static final long MIN_CONTENDED_DELAY_NANOS = Duration.ofMillis(10).toNanos();
 
     /** The service's requests. No callback runs inside a call. */

@@ -121,7 +121,7 @@ public final class KafkaEventLoop implements SystemClockScheduler, AutoCloseable
 
     /**
      * A broker writes a fetch response in two pieces per partition, and each would wake this thread. After several polls
-     * without a result, it lets the pieces accumulate; see {@code journal/fetch-strategy.md}.
+     * without a result, it lets the pieces accumulate.
      */
     private void coalesceReads() {
         emptyPollCount = tasks.isEmpty() && getPollTimeoutMs() > 0 ? emptyPollCount + 1 : 0;

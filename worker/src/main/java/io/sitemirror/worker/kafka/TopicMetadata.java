@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * Cached brokers and partition leaders for the topics that one event loop uses. It never auto-creates a topic.
  *
  * <p>{@link #fetch} lists the partitions of Kafka's internal topics only, because the superclass rebuilds several indexes of all
- * its partitions for each response. See {@code journal/scaling.md}.
+ * its partitions for each response.
  */
 public final class TopicMetadata extends Metadata {
     private static final long REFRESH_BACKOFF_MS = 50;

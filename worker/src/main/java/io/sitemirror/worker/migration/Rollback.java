@@ -30,7 +30,7 @@ import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
-/** Stores the progress of a site's stopped workers as that of MirrorMaker 2. See journal/bugs/rollback-copies-again.md. */
+/** Stores the progress of a site's stopped workers as that of MirrorMaker 2. */
 public final class Rollback {
     /**
      * The partitions of the copies whose flow has an offset topic.

@@ -2,7 +2,7 @@ package io.sitemirror.worker.offsetsync;
 
 /**
  * What producer states show about a stored map whose leader epoch is deleted from the copy. Kafka answers the log start
- * as the end of that epoch, also if a truncation ended it earlier. See journal/bugs/deletion-hides-truncation.md.
+ * as the end of that epoch, also if a truncation ended it earlier.
  *
  * @param storedEndOffset the copy offset after the map's last record
  * @param validEndOffset the map's records from this offset on are lost

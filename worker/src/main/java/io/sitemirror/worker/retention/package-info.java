@@ -1,5 +1,23 @@
 /**
  * Deletes the records of copies after their origins have. Only the site's leader does so, on the thread of
  * {@link io.sitemirror.worker.retention.RetentionService}, which owns all state of this package.
+ *
+ * <p>Equal retention settings would let a copy expire records that its origin still has, because the two logs differ in
+ * size and segments. The leader instead asks each origin for its log starts every 5 minutes, and deletes the same
+ * records with DeleteRecords after {@code replication.deletion-delay}. A copy keeps what a peer lacks for
+ * {@code replication.peer-retention}, up to as many offsets as it holds anyway and at least 100,000.
+ *
+ * <p>A log start says nothing about the records of a former topic or a lost tail. Those stay for the topic's
+ * {@code retention.ms} from the time at which the site learned of their replacement. If the origin has
+ * {@code retention.bytes} or is a repartition topic, they also go once the origin has deleted as many later ones.
+ *
+ * <p>Without the Delete ACL, the leader derives temporary limits in each round, with which the brokers delete the same
+ * records. {@code retention.ms} is the age of the oldest record to keep, but at least the origin's limit or 7 days,
+ * whichever is less, plus an eighth or an hour. {@code retention.bytes} is twice the larger of the origin's limit and
+ * the estimated size to keep, plus 256 MiB.
+ *
+ * <p>{@code __sitemirror.log-starts} is compacted and has one partition. Its {@code TrimRecord} messages of
+ * {@code retention.proto} hold the times at which a leader first saw each deletion and replacement. Deleting it
+ * restarts the delays.
  */
 package io.sitemirror.worker.retention;

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Lets partitions append at the same instant, so that their batches share produce requests. A round costs one request per
- * broker, so rounds are further apart in a large cluster; see {@code journal/produce-batching.md}.
+ * broker, so rounds are further apart in a large cluster.
  */
 final class AppendScheduler {
     private static final long MIN_ROUND_INTERVAL_NANOS = 2_000_000;

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a gap in a compacted origin that is old enough to have held a tombstone, and starts a {@link TombstoneRepair} before
- * it. See journal/bugs/missed-tombstones.md.
+ * it.
  */
 final class MissedTombstoneDetector {
     /** The time at which a current partition was last caught up can be several seconds old. */

@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Estimates for how long an origin partition retains a record, from the sizes of the copied records and the last known
- * write rate. See journal/bugs/retention-alert-ignores-size-limit.md.
+ * write rate.
  */
 final class OriginRetention {
     /** The sums are halved above this count, so that the mean size follows the recent records. */

@@ -12,7 +12,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 
 /**
- * Selects the compression of each payload of one connection; journal/frame-format.md and columns.md have the measurements.
+ * Selects the compression of each payload of one connection.
  *
  * <p>On a link with a budget, a large payload is sent as columns if samples have shown them to be smaller. Any link is the
  * limit while the sender waits for it longer than for records, and at least a fifth as long as it encodes. The samples

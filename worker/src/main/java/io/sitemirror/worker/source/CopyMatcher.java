@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides where a local copy continues a target's. It finds the <em>anchor</em>, the segment that has the target's last
- * record, and offers the rest of that segment and then the later ones. docs/peer-copies.md lists the rules.
+ * record, and offers the rest of that segment and then the later ones. The package comment lists the rules.
  */
 final class CopyMatcher implements CopySearch {
     enum Purpose {

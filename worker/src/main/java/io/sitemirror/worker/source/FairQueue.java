@@ -10,7 +10,7 @@ import java.util.TreeSet;
  * #AGING_PERIOD} turns and bytes, so no priority starves.
  *
  * <p>Within a priority, elements take turns, but the largest backlog gets up to half of the bytes ahead of its turn. With equal
- * turns, a recovery would end with a few hot partitions that cannot fill the link; see {@code journal/backlog-order.md}.
+ * turns, a recovery would end with a few hot partitions that cannot fill the link.
  */
 final class FairQueue<T> {
     static final int AGING_PERIOD = 16;

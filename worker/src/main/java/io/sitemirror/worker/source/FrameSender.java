@@ -31,7 +31,7 @@ final class FrameSender {
     /** Each partly sent batch holds a decompressor, whose window can have several MiB outside the heap. */
     static final int MAX_OPEN_BATCH_COUNT = 8;
 
-    /** Bounds the wake-ups of both workers when live records arrive from many brokers; see journal/fetch-strategy.md. */
+    /** Bounds the wake-ups of both workers when live records arrive from many brokers. */
     private static final Duration MIN_LIVE_PAYLOAD_INTERVAL = Duration.ofMillis(6);
 
     private final Set<OutboundStream> streamsWithOpenBatch = new LinkedHashSet<>();

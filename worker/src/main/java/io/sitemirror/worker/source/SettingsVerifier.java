@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Compares the brokers' ACLs and {@code cleanup.policy} with the catalog, which is a cycle older. A lookup starts after
  * the requests that it answers, so it sees each change that preceded a record which was fetched before such a request. All
- * streams of a worker share the lookups. See journal/copy-access.md.
+ * streams of a worker share the lookups.
  */
 public final class SettingsVerifier {
     /** A lookup precedes the next by this multiple of its duration, which bounds the load that many ACLs cause. */

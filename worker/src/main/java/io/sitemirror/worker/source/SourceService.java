@@ -25,7 +25,7 @@ import java.util.function.BooleanSupplier;
 
 /** Runs a {@link SourceServer} on its own thread and broker connections. */
 public final class SourceService implements AutoCloseable {
-    /** Trades copy lag for broker CPU and compression ratio; see journal/fetch-strategy.md. */
+    /** Trades copy lag for broker CPU and compression ratio. */
     private static final Duration FETCH_INTERVAL = Duration.ofMillis(10);
 
     private static final int MAX_COMPRESSION_THREAD_COUNT = 4;

@@ -17,7 +17,7 @@ import org.apache.kafka.common.TopicIdPartition;
 
 /**
  * A {@code READ_COMMITTED} cursor that first compares the target's last record with the log. A broker validates a
- * position only by its leader epoch, which a restore from a snapshot reuses. See journal/restored-origin.md.
+ * position only by its leader epoch, which a restore from a snapshot reuses.
  */
 final class ValidatingCursor implements LogCursor, LogListener {
     interface Listener extends LogListener {

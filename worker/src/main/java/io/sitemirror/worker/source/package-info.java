@@ -1,5 +1,29 @@
 /**
  * The origin's end of the data lane: it serves the subscriptions of other sites from the local logs and holds no
  * durable state. Everything runs on one scheduler, which is also that of its log reader.
+ *
+ * <p>Partitions at the end of their log share one incremental fetch session per broker among all targets. Lagging
+ * partitions use sessionless fetches on other connections, so that a backlog does not delay live records. Every fetch
+ * carries the topic ID and leader epoch, so a recreated topic or a truncated log is detected before a record is read
+ * from it.
+ *
+ * <p>Partitions are sent by topic priority, and current ones before backlogs. A backlog slows down while positions are
+ * late and broker requests queue, but never below the rate at which it shrinks as fast as producers write.
+ *
+ * <p>A worker also serves its copies to a peer, which is another target of the same origin. The peer asks when the
+ * origin is unreachable, and before it passes a gap that the origin reports, because records cannot be inserted later.
+ * These rules keep the peer's copy exact:
+ *
+ * <ul>
+ *   <li>The serving copy must hold the peer's last record, or history IDs must show that it did. Leader epochs suffice
+ *       only where a mistake cannot pass a record that the origin has.
+ *   <li>A lost tail is served from the last offset that the peer certainly has. The peer drops the records that it
+ *       finds in its earlier segments.
+ *   <li>Records that compaction has removed are passed, because later ones supersede them. A peer that is more than
+ *       {@code delete.retention.ms} behind waits for the origin, because those records can include a tombstone.
+ *   <li>At records that retention has deleted, and at skipped offsets of a map that was rebuilt from headers, the peer
+ *       waits for the origin. It passes them once the origin lacks them too or is declared lost.
+ *   <li>Foreign and adopted records are never served, and no record is served to its origin.
+ * </ul>
  */
 package io.sitemirror.worker.source;

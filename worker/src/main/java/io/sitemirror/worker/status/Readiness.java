@@ -7,7 +7,7 @@ import java.util.Locale;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Decides whether groups can move to a site with few repeats; see {@code journal/readiness.md}. */
+/** Decides whether groups can move to a site with few repeats. */
 public final class Readiness {
     public static final String REJECTED_GROUP_PROBLEM = "position_commit_rejected";
     public static final String WITHHELD_GROUP_PROBLEM = "position_withheld";

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sitemirror.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 
-/** The open bugs of conversion and translation, in a partition with one replica. Each names its file in journal/. */
+/** The open bugs of conversion and translation, in a partition with one replica. */
 class OpenTranslationBugTest extends SyncScenario {
     @Test
     void staleEpochIsExactAtAWorkerThatStartedAfterTheElection() {

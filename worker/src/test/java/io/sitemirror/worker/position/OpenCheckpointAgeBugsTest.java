@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** The histories in which a checkpoint is older than 10 s. Each names its file in journal/. */
+/** The histories in which a checkpoint is older than 10 s. */
 class OpenCheckpointAgeBugsTest extends PositionScenario {
     private static final int MAX_AGE_SECONDS = 10;
 

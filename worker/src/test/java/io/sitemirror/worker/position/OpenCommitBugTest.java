@@ -6,7 +6,7 @@ import io.sitemirror.testing.KnownBug;
 import io.sitemirror.worker.kafka.group.GroupRecord;
 import org.junit.jupiter.api.Test;
 
-/** The open bugs of committing translations. Each names its file in journal/. */
+/** The open bugs of committing translations. */
 class OpenCommitBugTest extends CommitScenario {
     @Test
     void applicationCanFetchItsOffsetsWhileATranslationLacksItsMarker() {

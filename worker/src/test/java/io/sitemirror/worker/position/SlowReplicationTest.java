@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Checkpoint age is a multiple of the brokers' replication delay; see journal/position-round-trips.md. */
+/** Checkpoint age is a multiple of the brokers' replication delay. */
 class SlowReplicationTest extends PositionScenario {
     private static final int GROUP_COUNT = 50;
     private static final Duration STEP = Duration.ofMillis(100);

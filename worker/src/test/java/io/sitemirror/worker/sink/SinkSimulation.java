@@ -225,7 +225,7 @@ final class SinkSimulation {
         SimulatedLog log = fixture.getLog(random.nextInt(PARTITION_COUNT));
         int fault = random.nextInt(40);
         if (deletesTails && fault >= 8) {
-            // A deletion can hide a truncation; see journal/bugs/deletion-hides-truncation.md.
+            // A deletion can hide a truncation.
             return;
         }
         switch (fault) {

@@ -8,7 +8,7 @@ import org.apache.kafka.common.record.internal.Records;
 
 /**
  * Decompresses small zstd batches with state that one thread reuses. Kafka's iterator allocates that state per batch,
- * which costs more than decompressing a one-record batch; see {@code journal/frame-format.md}.
+ * which costs more than decompressing a one-record batch.
  */
 final class BatchDecompressor {
     private static final ThreadLocal<BatchDecompressor> INSTANCE = ThreadLocal.withInitial(BatchDecompressor::new);

@@ -11,7 +11,7 @@ import org.apache.kafka.common.record.internal.Records;
 
 /**
  * Reads the header of the batch that fills {@code bytes}. A backlog consists of one-record batches, for which Kafka's
- * buffers and iterators cost more than the record; see {@code journal/batch-codec.md}.
+ * buffers and iterators cost more than the record.
  */
 @SuppressWarnings("ArrayRecordComponent") // It is a view of the array.
 record BatchHeader(byte[] bytes) {

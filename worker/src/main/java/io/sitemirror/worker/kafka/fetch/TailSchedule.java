@@ -2,7 +2,7 @@ package io.sitemirror.worker.kafka.fetch;
 
 import java.time.Duration;
 
-/** The times at which the fetch sessions of one reader may send requests; see {@code journal/fetch-strategy.md}. */
+/** The times at which the fetch sessions of one reader may send requests. */
 final class TailSchedule {
     /** A broker reads every partition of a session on each fetch, so a larger session waits several intervals. */
     private static final int PARTITIONS_PER_INTERVAL = 500;

@@ -8,7 +8,7 @@ import org.apache.kafka.common.TopicPartition;
 
 /**
  * The logs of one broker that have had a recent append. Among many of them, nearly every request has one whose
- * evidence has expired. A query therefore also renews the evidence of the others; see {@code journal/request-cost.md}.
+ * evidence has expired. A query therefore also renews the evidence of the others.
  */
 final class ActiveLogs {
     /** Fewer logs need too few queries to pay for their renewals. */

@@ -18,7 +18,7 @@ import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
 
 /**
  * Compresses batches with LZ4 and zstd state that one thread reuses. Kafka's builder allocates that state per batch,
- * which costs more than compressing a one-record batch; see {@code journal/produce-batching.md}.
+ * which costs more than compressing a one-record batch.
  */
 @SuppressWarnings("ByteBufferBackingArray") // The buffers are slices of heap buffers, at position 0.
 final class BatchCompressor {

@@ -12,7 +12,7 @@ import org.apache.kafka.common.protocol.Writable;
  * The body of a request with small batches, which Kafka's codec serializes into one direct buffer.
  *
  * <p>Kafka would send two buffers per batch, and with TLS each
- * costs a TLS record and a system call; see {@code journal/produce-batching.md}.
+ * costs a TLS record and a system call.
  */
 final class ContiguousProduceData extends ProduceRequestData {
     private final IntFunction<ByteBuffer> allocator;

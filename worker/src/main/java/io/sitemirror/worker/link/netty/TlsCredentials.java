@@ -71,7 +71,7 @@ final class TlsCredentials {
         }
     }
 
-    /** Without the post-quantum key share, a handshake takes half as much of a reserve; see journal/tls-provider.md. */
+    /** Without the post-quantum key share, a handshake takes half as much of a reserve. */
     private static final String[] CONTROL_KEY_EXCHANGE_GROUPS = {"x25519", "secp256r1"};
 
     private final List<X509Certificate> certificates;

@@ -2,5 +2,24 @@
  * Decides which offset each consumer group has at a site. It has no clock and no I/O: {@link
  * io.sitemirror.worker.position.core.GroupMachine} applies events to a group, and the planners are pure functions of a
  * group and a view. One thread owns each group.
+ *
+ * <p>Each offset has a lineage: the start and the rewinds that it reflects. A commit inherits the lineage of the offset
+ * that it replaces, so a move changes no version. A rewind is a backward commit, or a commit without members and leader
+ * epoch, and supersedes the inherited lineage. A site takes the furthest checkpoint of each lineage that is not
+ * superseded, and then the lowest of those. Checkpoints can arrive in any order and more than once.
+ *
+ * <p>A checkpoint also carries gaps: origin records before its position that the group has read at no site. They arise
+ * when the committing site lacks a lost tail, the end of a former topic or the first records of the origin, or has
+ * deleted records that the group had not read. A site that holds such records keeps the group before them until it has
+ * read them, retention removes them, or a forward reset passes them. A commit at the origin inherits the gaps that the
+ * origin cannot fill. Beyond 16 gaps, the oldest losses are merged.
+ *
+ * <p>The committing site may not know of a lost tail. A position beyond a copy's end in a later leader epoch therefore
+ * advances only once history IDs, the origin or another copy confirm that this epoch continues the copy.
+ *
+ * <p>A seed is the log start that a site commits for a partition which the group may read but has never committed.
+ * Seeds cover subscribed and declared topics, and topics of which an {@code assign()} consumer has committed half of
+ * the partitions or all but 8. If the group's pattern is unknown, they also cover new origins and similar names of
+ * those topics, and every new topic once the group's site has been unreachable for 6 s.
  */
 package io.sitemirror.worker.position.core;

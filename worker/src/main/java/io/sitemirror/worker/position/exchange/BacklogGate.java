@@ -4,7 +4,7 @@ import java.time.Duration;
 
 /**
  * Decides whether backlogs yield to positions. An advancing copy adds work to an import even if nothing is contended, so
- * they yield at first without evidence; see {@code journal/backlog-contention.md}. One thread updates it, and any may read it.
+ * they yield at first without evidence. One thread updates it, and any may read it.
  */
 public final class BacklogGate {
     /** Leaves a part of the promised 10 s for the shards that finish last. */

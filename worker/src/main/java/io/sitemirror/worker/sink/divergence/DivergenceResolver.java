@@ -9,7 +9,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Decides from the copy where a partition continues after a {@link Divergence}. See journal/restored-origin.md. */
+/** Decides from the copy where a partition continues after a {@link Divergence}. */
 public final class DivergenceResolver implements Cancellable {
     /**
      * The offsets that sinks have written, whether the topic is compacted, and the last record at the fence, which the

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>That marker fences nobody, but it moves every later batch away from the offset that a predecessor expects. The
  * predecessor therefore reads it, and stops, after at most one more batch. That batch and this session's first have the
- * same sequence, so the broker appends only one, and {@link FencedLog} reads which. See {@code docs/exactly-once.md}.
+ * same sequence, so the broker appends only one, and {@link FencedLog} reads which.
+ * The package comment has the proof.
  */
 final class PartitionClaim implements Cancellable {
     /** After this time without an epoch, the offset syncs supply the primary producer ID. */

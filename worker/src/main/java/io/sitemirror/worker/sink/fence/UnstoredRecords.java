@@ -7,7 +7,6 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Records that a former owner appended after the stored tail, and that are deleted. Their producer's state outlives them.
- * See journal/bugs/deleted-tail-copied-again.md.
  *
  * @param previous the last stored record
  * @param endOffset a copy offset after the records

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
-/** Finds the partitions of one flow that delay the site's readiness; see {@code journal/readiness.md}. */
+/** Finds the partitions of one flow that delay the site's readiness. */
 public final class CatchUpTracker {
     private static final long LAGGING_THRESHOLD_MS = 10_000;
     private static final long CURRENT_THRESHOLD_MS = 5_000;

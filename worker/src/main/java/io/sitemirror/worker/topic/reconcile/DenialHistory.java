@@ -14,7 +14,7 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclPermissionType;
 
-/** Lets other sites tell a deleted denial from one that a restore has lost. See journal/bugs/restore-revokes-denial-of-copy.md. */
+/** Lets other sites tell a deleted denial from one that a restore has lost. */
 final class DenialHistory {
     private static final int MAX_VERSION_COUNT = 1_000;
     private static final DenialVersions EMPTY = new DenialVersions("", List.of());

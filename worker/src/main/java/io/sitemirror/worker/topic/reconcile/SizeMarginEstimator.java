@@ -24,7 +24,6 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Estimates when {@code retention.bytes} deletes local records that a disconnected site lacks, which that site cannot know.
- * See journal/bugs/retention-alert-ignores-size-limit.md.
  */
 final class SizeMarginEstimator {
     /** A site counts as having received only what is this old, because a broken connection takes time to close. */
