@@ -1,6 +1,7 @@
 package io.sitemirror.worker.status;
 
 import java.time.Instant;
+import java.util.List;
 
 /**
  * The latest loss of one kind at one subject. It is a problem until an operator acknowledges its {@code id}.
@@ -11,6 +12,13 @@ import java.time.Instant;
  */
 public record Incident(String id, String kind, String subject, String cause, String fix, long timeMs, long lastOffset) {
     public static final String FOREIGN_RECORDS = "foreign_records";
+    public static final String PEER_UNANSWERED = "peer_unanswered";
+    public static final String RECORDS_ONLY_AT_PEER = "records_only_at_peer";
+    public static final String FORMER_TOPIC_UNFINISHED = "former_topic_unfinished";
+
+    /** The kinds that say that a copy has passed records which another site holds, or may hold. */
+    public static final List<String> PASSED_RECORDS_KINDS =
+            List.of(PEER_UNANSWERED, RECORDS_ONLY_AT_PEER, FORMER_TOPIC_UNFINISHED);
 
     public static String toKey(String kind, String subject) {
         return kind + "/" + subject;

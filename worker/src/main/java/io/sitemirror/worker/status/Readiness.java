@@ -67,6 +67,7 @@ public final class Readiness {
                 "longer_copy_at_peer",
                 Condition.LONGER_COPY,
                 "Peers hold records that this site lacks in %d cases");
+        checkPassedRecords(status);
         checkWorkerFiles(status);
         checkIncidents(status);
         checkAmbiguousRewinds(status);
@@ -194,6 +195,19 @@ public final class Readiness {
         if (count > 0) {
             addCondition(
                     condition, reason.replace("%d", Integer.toString(count)) + ", which `sitemirror status` names.");
+        }
+    }
+
+    private void checkPassedRecords(SiteStatus status) {
+        checkProblems(
+                status, "incidents_unknown", Condition.LONGER_COPY, "%d workers have not read the stored incidents");
+        for (String kind : Incident.PASSED_RECORDS_KINDS) {
+            checkProblems(
+                    status,
+                    kind,
+                    Condition.LONGER_COPY,
+                    "A peer may hold records that this site has passed in %d partitions with the open incident "
+                            + kind);
         }
     }
 

@@ -161,7 +161,11 @@ class ReadinessTest {
         "position_limit_exceeded, PARTLY_MIRRORED",
         "position_conflict, CONFLICT",
         "config_mismatch, CONFIG_MISMATCH",
-        "longer_copy_at_peer, LONGER_COPY"
+        "longer_copy_at_peer, LONGER_COPY",
+        "incidents_unknown, LONGER_COPY",
+        "peer_unanswered, LONGER_COPY",
+        "records_only_at_peer, LONGER_COPY",
+        "former_topic_unfinished, LONGER_COPY"
     })
     void groupThatMaySkipRecordsNeedsAcceptance(String problemKind, Readiness.Condition condition) {
         SiteStatus status =

@@ -13,6 +13,7 @@ import io.sitemirror.worker.runtime.Scheduler;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -132,14 +133,24 @@ public final class SimulatedLog {
         if (offset >= endOffset) {
             return List.of();
         }
-        int index = entries.size();
-        while (index > 0 && entries.get(index - 1).batch().lastOffset() >= Math.max(offset, startOffset)) {
-            index--;
+        int startIndex = findEntryIndex(offset);
+        LogBatch[] batches = new LogBatch[Math.min(maxCount, entries.size() - startIndex)];
+        Arrays.setAll(batches, index -> entries.get(startIndex + index).batch());
+        return List.of(batches);
+    }
+
+    /** Returns the index of the first retained entry that ends at or after {@code offset}. */
+    private int findEntryIndex(long offset) {
+        int lowIndex = 0;
+        for (int highIndex = entries.size(); lowIndex < highIndex; ) {
+            int index = (lowIndex + highIndex) >>> 1;
+            if (entries.get(index).batch().lastOffset() >= Math.max(offset, startOffset)) {
+                highIndex = index;
+            } else {
+                lowIndex = index + 1;
+            }
         }
-        return entries.subList(index, entries.size()).stream()
-                .limit(maxCount)
-                .map(Entry::batch)
-                .toList();
+        return lowIndex;
     }
 
     /** Returns the records that a {@code read_uncommitted} consumer gets, and those that retention has deleted. */
@@ -415,11 +426,16 @@ public final class SimulatedLog {
     }
 
     boolean isAborted(LogBatch batch) {
-        return batch.kind() == LogBatch.Kind.TRANSACTIONAL
-                && getBatches(batch.lastOffset(), Integer.MAX_VALUE).stream()
-                        .filter(next -> next.isMarker() && next.producerId() == batch.producerId())
-                        .limit(1)
-                        .anyMatch(marker -> marker.kind() == LogBatch.Kind.ABORT_MARKER);
+        if (batch.kind() != LogBatch.Kind.TRANSACTIONAL) {
+            return false;
+        }
+        for (int index = findEntryIndex(batch.lastOffset()); index < entries.size(); index++) {
+            LogBatch next = entries.get(index).batch();
+            if (next.isMarker() && next.producerId() == batch.producerId()) {
+                return next.kind() == LogBatch.Kind.ABORT_MARKER;
+            }
+        }
+        return false;
     }
 
     void expireProducers(long expirationMs) {

@@ -27,9 +27,9 @@ public final class PartitionProblems {
     public static final String ORIGIN_UNVERIFIED = "origin_unverified";
     public static final String POSSIBLE_MISSED_TOMBSTONES = "possible_missed_tombstones";
     public static final String ORIGIN_RECREATED = "origin_recreated";
-    public static final String FORMER_TOPIC_UNFINISHED = "former_topic_unfinished";
-    public static final String PEER_UNANSWERED = "peer_unanswered";
-    public static final String RECORDS_ONLY_AT_PEER = "records_only_at_peer";
+    public static final String FORMER_TOPIC_UNFINISHED = Incident.FORMER_TOPIC_UNFINISHED;
+    public static final String PEER_UNANSWERED = Incident.PEER_UNANSWERED;
+    public static final String RECORDS_ONLY_AT_PEER = Incident.RECORDS_ONLY_AT_PEER;
     public static final String COPY_TRUNCATED = "copy_truncated";
     public static final String COPY_UNVERIFIED = "copy_unverified";
     public static final String DUPLICATE_RECORDS = "duplicate_records";
