@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.config.ConfigResource;
@@ -26,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 public final class BrokerProduceClient implements ProduceClient {
     private static final int[] BULK_CONNECTION_INDEXES =
             ConnectionRange.BULK_PRODUCE.getIndexes().toArray();
+
+    private static final String REQUEST_LIMIT_KEY = "socket.request.max.bytes";
 
     private record QueueKey(int brokerId, boolean bulk) {}
 
@@ -46,8 +49,12 @@ public final class BrokerProduceClient implements ProduceClient {
         metadata = eventLoop.getBrokerClient().getMetadata();
         minInSyncReplicas = new ConfigCache(
                 eventLoop, ConfigResource.Type.TOPIC, List.of(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG), () -> {});
-        brokerConfigs =
-                new ConfigCache(eventLoop, ConfigResource.Type.BROKER, BrokerTimeouts.KEYS, this::updateTimeouts);
+        brokerConfigs = new ConfigCache(
+                eventLoop,
+                ConfigResource.Type.BROKER,
+                Stream.concat(BrokerTimeouts.KEYS.stream(), Stream.of(REQUEST_LIMIT_KEY))
+                        .toList(),
+                this::updateTimeouts);
         metadata.addUpdateListener(this::onMetadataUpdate);
     }
 
@@ -61,6 +68,11 @@ public final class BrokerProduceClient implements ProduceClient {
         return maxConnectionCount == Integer.MAX_VALUE
                 && !Arrays.stream(BULK_CONNECTION_INDEXES)
                         .allMatch(index -> eventLoop.getBrokerClient().isRefused(brokerId, index));
+    }
+
+    private long getRequestLimit(int brokerId) {
+        Map<String, Long> configs = brokerConfigs.getValues(Integer.toString(brokerId), brokerId);
+        return configs == null ? 0 : configs.getOrDefault(REQUEST_LIMIT_KEY, 0L);
     }
 
     @Override
@@ -177,7 +189,12 @@ public final class BrokerProduceClient implements ProduceClient {
                                 new QueueKey(
                                         leaderId,
                                         batch.maxSize() >= MIN_BULK_BATCH_SIZE && hasBulkConnections(leaderId)),
-                                key -> new ProduceQueue(eventLoop, key.brokerId(), key.bulk(), maxConnectionCount))
+                                key -> new ProduceQueue(
+                                        eventLoop,
+                                        key.brokerId(),
+                                        key.bulk(),
+                                        maxConnectionCount,
+                                        () -> getRequestLimit(key.brokerId())))
                         .add(new ProduceQueue.Append(
                                 partition, getLeaderEpoch(), knownEnd, continuity, batch, listener));
             } else {

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.LongSupplier;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
@@ -44,8 +45,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class ProduceQueue {
 
-    /** Netty pools buffers of up to 1 MiB; a larger request would be allocated and zeroed each time. */
-    private static final int TARGET_REQUEST_SIZE = 1_010_000;
+    /** Netty pools buffers of up to 1 MiB; a larger one would be allocated and zeroed each time. */
+    private static final int MAX_POOLED_BUFFER_SIZE = 1_010_000;
+    /**
+     * The limit of a bulk request after which batches have to wait. A slow replica delays a request by up to a second whatever
+     * its size, and the waiting batches hold credit that the partitions of other brokers need.
+     */
+    private static final int MAX_BULK_REQUEST_SIZE = 4 * MAX_POOLED_BUFFER_SIZE;
     /** The errors that a broker returns only before it has appended. NOT_LEADER_OR_FOLLOWER is not one of them. */
     private static final Set<Errors> REJECTIONS = EnumSet.of(
             Errors.NOT_ENOUGH_REPLICAS,
@@ -94,12 +100,23 @@ final class ProduceQueue {
     private final boolean bulk;
     private final ConnectionRange connections;
     private final int connectionCount;
+    private final LongSupplier brokerRequestLimit;
 
     /** Null for large batches, of which most partitions get only one. */
     private final @Nullable ActiveLogs activeLogs;
 
-    /** Creates a queue; the two values of {@code bulk} select disjoint connections. */
-    ProduceQueue(KafkaEventLoop eventLoop, int brokerId, boolean bulk, int maxConnectionCount) {
+    /**
+     * Creates a queue; the two values of {@code bulk} select disjoint connections.
+     *
+     * @param brokerRequestLimit the broker's {@code socket.request.max.bytes}, or 0 if that is unknown
+     */
+    ProduceQueue(
+            KafkaEventLoop eventLoop,
+            int brokerId,
+            boolean bulk,
+            int maxConnectionCount,
+            LongSupplier brokerRequestLimit) {
+        this.brokerRequestLimit = brokerRequestLimit;
         this.eventLoop = eventLoop;
         this.brokerId = brokerId;
         this.bulk = bulk;
@@ -125,12 +142,19 @@ final class ProduceQueue {
                 return;
             }
             idleConnections.remove(connectionIndex);
-            Request request = new Request(connectionIndex);
+            Request request = new Request(connectionIndex, getMaxRequestSize());
             while (!unsentAppends.isEmpty() && request.tryAdd(unsentAppends.element())) {
                 unsentAppends.remove();
             }
             request.compressAndSend();
         }
+    }
+
+    private long getMaxRequestSize() {
+        // Half of the broker's limit remains for topic names and the other fields.
+        return bulk && selectConnection() == null
+                ? Math.max(MAX_POOLED_BUFFER_SIZE, Math.min(MAX_BULK_REQUEST_SIZE, brokerRequestLimit.getAsLong() / 2))
+                : MAX_POOLED_BUFFER_SIZE;
     }
 
     /** Returns an idle connection. A refused one is tried again only if no request is in flight. */
@@ -160,16 +184,20 @@ final class ProduceQueue {
         private final Map<TopicPartition, Append> appends = new LinkedHashMap<>();
         private final int connectionIndex;
         private ByteBuffer batchBuffer = ByteBuffer.allocate(0);
+        private final long maxSize;
+        /** The maximum size of the batches that are not encoded yet. */
         private long size;
+
         private long sentNanos;
 
-        Request(int connectionIndex) {
+        Request(int connectionIndex, long maxSize) {
+            this.maxSize = maxSize;
             this.connectionIndex = connectionIndex;
         }
 
         /** Adds {@code append} unless the request is full or already has a batch for its partition. */
         boolean tryAdd(Append append) {
-            if ((size > 0 && size + append.batch().maxSize() > TARGET_REQUEST_SIZE)
+            if ((size > 0 && size + append.batch().maxSize() > maxSize)
                     || appends.putIfAbsent(append.partition().topicPartition(), append) != null) {
                 return false;
             }
@@ -180,8 +208,12 @@ final class ProduceQueue {
         /** Adds the batch to the request's data, or rejects it and returns false. */
         private boolean encodeAppend(Append append) {
             TopicIdPartition partition = append.partition();
-            ByteBuffer buffer =
-                    batchBuffer.slice(batchBuffer.position(), append.batch().maxSize());
+            int batchSize = append.batch().maxSize();
+            if (batchBuffer.remaining() < batchSize) {
+                batchBuffer = allocateBuffer(Math.max(batchSize, (int) Math.min(size, MAX_POOLED_BUFFER_SIZE)));
+            }
+            size -= batchSize;
+            ByteBuffer buffer = batchBuffer.slice(batchBuffer.position(), batchSize);
             batchBuffer.position(batchBuffer.position() + buffer.capacity());
             MemoryRecords records;
             try {
@@ -296,7 +328,6 @@ final class ProduceQueue {
 
         private void send(EpochConfirmation confirmation) {
             sentNanos = eventLoop.getNanoTime();
-            batchBuffer = allocateBuffer(Math.toIntExact(size));
             appends.values().removeIf(append -> !encodeAppend(append));
             if (appends.isEmpty()) {
                 releaseBuffers();
