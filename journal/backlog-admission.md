@@ -6,7 +6,7 @@ At 023d4171 a recovery took about as long as its outage, even on idle CPUs: 39 s
 brokers. An outage itself raised it, so each new connection started at 1 MiB/s and rose by 5% to 20% per second. Without any throttle, the commits that an outage
 leaves did not drain, and ages exceeded 10 s. The checker's own lateness was up to half of the reported age.
 
-[docs/data-lane.md](../docs/data-lane.md#flow-control) has the rules, and [docs/performance.md](../docs/performance.md#checkpoint-age-in-a-backlog) the results.
+docs/data-lane.md has the rules, and [docs/performance.md](earlier-measurements.md#checkpoint-age-in-a-backlog) the results.
 **The targets of 40 s and 8 s are missed**: one of three runs met the first, and none the second. All three held P5.
 
 ## Admission

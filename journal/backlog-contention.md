@@ -4,7 +4,7 @@
 
 With 40 brokers per site on separate machines, an outage of 181 s took 186 s to recover from, where the link allows about 41. Brokers and workers were half idle.
 The backlog [yielded](backlog-admission.md) whenever one position shard was late, and single shards were late most of the time, because they waited for slow brokers.
-On one machine, the same rule is what keeps the first import short. [docs/data-lane.md](../docs/data-lane.md#flow-control) has today's rule.
+On one machine, the same rule is what keeps the first import short. docs/data-lane.md has today's rule.
 
 ## Method
 

@@ -7,7 +7,7 @@ and `verify` reported success. Size factors, a purge monitor and a scan of the g
 
 ## Decision
 
-The brokers expire nothing. The leader deletes what the origin's log start has passed (package `retention`; the behaviour is in [docs/retention.md](../docs/retention.md)).
+The brokers expire nothing. The leader deletes what the origin's log start has passed (package `retention`; the behaviour is in [docs/retention.md](../docs/topics.md#retention)).
 With that, the same outage leaves all 110 records. The options below were compared by reasoning; only the bold ones were built.
 
 | Question | Options |

@@ -248,7 +248,7 @@ These had 100 faults each, on saturated machines. P2, P3, P4, P6 and P7 held. Th
 
 ## Runs with 20 faults
 
-P1 to P4, P6 and P7 held in three runs of the [light load](../docs/testbed.md#chaos), each with 20 faults, one of every kind, and ten [consumer moves](../docs/testbed.md#consumer-moves).
+P1 to P4, P6 and P7 held in three runs of the [light load](../testbed/README.md#fault-tests), each with 20 faults, one of every kind, and ten [consumer moves](../testbed/README.md#fault-tests).
 **Two runs violated P5's bound on age.** Every position arrived, and no consumer repeated more than its due checkpoint allows.
 Each run had 8 of 32 AMD EPYC vCPUs, fewer than the load needs at its peaks.
 The build was an early version of [the origin's confirmation of copy ends](bugs/position-waits-below-copy-end.md), with trace logging.
@@ -266,7 +266,7 @@ These runs used plain records. On a saturated machine, the oldest checkpoint was
 
 With `99016d6`, seed 33 **violated P5 with 13.3 s** at the groups' first commits, before any fault and with saturated vCPUs. Seed 35 did so too, and reached **19.2 s** over the run. Their other promises held.
 
-The [runs of `d884e9b`](../docs/guarantees.md#results-under-random-faults) had 16 vCPUs each instead of 8, and mostly other kinds of records, so they do not show what the fixes gained.
+The [runs of `d884e9b`](earlier-measurements.md#results-under-random-faults) had 16 vCPUs each instead of 8, and mostly other kinds of records, so they do not show what the fixes gained.
 The host withheld 0.6 to 2.1 of the 32 vCPUs on average. The rounds' checkpoint ages, which include failovers, reached 14.3, 16.4, 21.8, 13.9, 14.8 and 21.4 s for seeds 31 to 36.
 Seed 36 had 196 `CHECKPOINT_TOO_OLD` observations. The first, at 191.9 s, was a position at North whose commit was made at 169.8 s, with an age of 10.2 s after the deductions.
 `pause-controller` at North and `cut-link` at East logged steps in the 16 s before it. The logs were not kept, so the cause is unknown, and so is the size of each run's shortfall in load.

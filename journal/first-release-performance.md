@@ -5,7 +5,7 @@ were rewritten afterwards, so none of these figures is current. [performance.md]
 
 The figures up to [Separate machines](#separate-machines) are from otherwise idle virtual machines with 32 AMD EPYC vCPUs
 on shared hosts, Java 17 and Kafka 4.4.0. One machine ran all three sites as root, each with one broker on `/dev/shm` and two workers, with TLS
-and default settings, except for at most six collector threads per worker. Speed varies between hosts, so each comparison uses one machine unless stated. [benchmarks.md](../docs/benchmarks.md) defines the fields.
+and default settings, except for at most six collector threads per worker. Speed varies between hosts, so each comparison uses one machine unless stated. [benchmarks.md](../testbed/README.md#benchmarks) defines the fields.
 
 **The full load nearly saturates that machine.** In a recovery, brokers take 10 vCPUs, workers 10, and the load and checker at least 5.
 On a slow or contended host the load does not fit, and [P5 can be violated](baseline.md#the-suite-on-a-contended-host). The machine's memory was written once before the runs, because first use is slow.
@@ -31,7 +31,7 @@ Ranges are over three runs. Broker CPU, drains and incompressible records have o
 | Worker RSS, steady / after a backlog | ≤ 1 GB | 0.80-0.81 / 0.99-1.05 GB | 0.62 / 0.70-0.74 GB | **Missed** after a full backlog |
 | Broker CPU for mirroring, against exactly-once MirrorMaker 2 | ≤ 0.5 | | 0.25-0.40 | Met at quarter load |
 
-The JSON recoveries use [split frames](../docs/data-lane.md#compression), which raise this payload's compression ratio by 34-40%. On
+The JSON recoveries use split frames, which raise this payload's compression ratio by 34-40%. On
 [nine public files](frame-splitting.md), splitting gains at most 18%, and loses on six.
 
 ## Full load
@@ -185,7 +185,7 @@ The following are single runs of commits up to `447de67`.
 
 ## An outage
 
-![Backlog, link rate and checkpoint age through an outage](../docs/recovery.svg)
+![Backlog, link rate and checkpoint age through an outage](recovery.svg)
 
     bin/sitemirror bench recovery --group-ramp-up 20s --dir /dev/shm/bench --plot docs/recovery.svg
 
@@ -196,7 +196,7 @@ This is a 120 s outage at the [full load](#full-load) with commit `dcf9679`, in 
 Every broker and worker had its own virtual machine with shared AMD EPYC vCPUs, 4 GiB per vCPU, Java 17 and Kafka 4.4.0. Processor
 speed varies by up to a factor of 2 between machines. Their network is a user-space tunnel with a round trip of 2-3 ms, which
 takes a third or more of a busy machine's CPU. A **two-core worker** is therefore pinned to two of its machine's four vCPUs.
-Harbor's round trip was 90 ms. Each figure is from one run, and [multi-host.md](../docs/multi-host.md) has the commands.
+Harbor's round trip was 90 ms. Each figure is from one run, and [multi-host.md](../testbed/README.md#separate-machines) has the commands.
 
 Link figures are the IP bytes that the workers' kernels sent, in 10 ms bins, with the headers of a 1,500-byte MTU. Clocks
 agreed within tens of milliseconds. CPU is process time and excludes the tunnel.
@@ -216,7 +216,7 @@ minute. Then all of North was down for 70 s, and its groups moved away and back.
 | P4 | | Held for 63 million positions. The 6,672 moved groups skipped nothing. They repeated 228,000 records when they left, and 15 million when they returned without waiting for the copies. |
 | P5 | ≤ 10 s | **Missed**: median age 1.0 s, p99 6.9 s, maximum **20.9 s** |
 | P6 | | Held: the busiest second had 94% of the budget |
-| Translation error or [late clamp](../docs/benchmarks.md), not told apart in this run | 0 | **96,996** records. The logged examples are [clamps that violate P5](history-checker.md#late-clamps-and-translation-errors). |
+| Translation error or [late clamp](../testbed/README.md#benchmarks), not told apart in this run | 0 | **96,996** records. The logged examples are [clamps that violate P5](history-checker.md#late-clamps-and-translation-errors). |
 | Per worker, undisturbed / in the backlog | ≤ 1 GB | 1.1-1.3 / 1.2-1.9 cores; 0.8 / **2.0 GB** resident |
 | Connections per worker | | 1,900-4,000 to brokers, 30-70 to workers |
 

@@ -20,7 +20,7 @@ The resume position already ignored foreign batches. Blocking had hidden four ot
 | A producer state without a marker is foreign | Not built. A backfill ID's state expires and returns without one. |
 | Store every foreign range | Not built. It is unbounded. |
 | Bind the header to its batch | Not built. It changes a public format, and does nothing for existing copies. |
-| **A sink changes its producer ID only after a marker; otherwise the header must fit the offset map** | Exact for headers of another topic. [Limits](../docs/exactly-once.md#limits) has the remaining case. |
+| **A sink changes its producer ID only after a marker; otherwise the header must fit the offset map** | Exact for headers of another topic. [Limits](../docs/known-issues.md) has the remaining case. |
 
 ## Lookup by timestamp
 

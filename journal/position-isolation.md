@@ -6,7 +6,7 @@ At a0effeb one failed broker delayed most position shards, any failed write relo
 `bench failures` with 12 brokers on separate machines showed 10.4 and 11.7 s for positions without a replica on the failed broker. With three brokers it showed 31 s after a site's return,
 and offsets that could not be fetched for 20 s after all workers had died.
 
-[docs/position-commits.md](../docs/position-commits.md) describes the result, and [position-state-store.md](position-state-store.md) where the state went.
+docs/position-commits.md describes the result, and [position-state-store.md](position-state-store.md) where the state went.
 
 ## Recognizing translations without the state topic
 

@@ -4,7 +4,7 @@ These were measured with the former load and checker, and replaced by those of [
 
 The figures are from otherwise idle virtual machines with 32 AMD EPYC vCPUs on shared hosts, Java 17 and Kafka 4.4.0. One machine
 ran all three sites as root, each with one broker on `/dev/shm` and two workers, with TLS and default settings, except for at most
-six collector threads per worker. [benchmarks.md](../docs/benchmarks.md) defines the load and the fields.
+six collector threads per worker. [benchmarks.md](../testbed/README.md#benchmarks) defines the load and the fields.
 
 Each comparison alternates two commits on one machine, with seeds 1, 2 and 3 and the newer commit's load and checker. Memory was
 written once before the runs, because first use is slow. **The full load nearly saturates that machine**: on a slow or contended
@@ -16,7 +16,7 @@ host it does not fit, and [P5 can be violated](baseline.md#the-suite-on-a-conten
         --group-ramp-up 15s --warm-up 25s --seed N --json
 
 These runs had the full load, brokers on disk, and each commit's own checker. The commits ran on different machines, not alternately.
-The [backlog yields to positions](../docs/data-lane.md) in the newer commits here, and not in those of the other sections.
+The backlog yields to positions in the newer commits here, and not in those of the other sections.
 **`f081fa6` violated P5 in all three runs.** The host was contended in the first two.
 
 | Three workers per site | `f081fa6`, seeds 1231-1233 | `a6ff76c`, seeds 931-933 |
@@ -98,5 +98,5 @@ All runs sustained the load and held every other promise, with no translation er
 | Maximum checkpoint age, s | ≤ 3; P5: ≤ 10 | **16.4, 15.3** | **11.8** |
 | Largest worker RSS, GB | ≤ 1 | **1.22, 1.13** | **1.03** |
 
-Ages include up to 1 s of the checker's polling. Recoveries use [split frames](../docs/data-lane.md#compression), which raise this payload's
+Ages include up to 1 s of the checker's polling. Recoveries use split frames, which raise this payload's
 compression ratio by 34-40%. On [nine public files](frame-splitting.md), splitting gains at most 18%, and loses on six.

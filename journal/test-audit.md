@@ -2,7 +2,7 @@
 
 ## Problem
 
-[guarantees.md](../docs/guarantees.md#tests-by-failure) names a test for each kind of failure. A test that passes shows little unless
+[guarantees.md](earlier-measurements.md#tests-by-failure) names a test for each kind of failure. A test that passes shows little unless
 it fails without the mechanism that it is named for.
 
 ## Method

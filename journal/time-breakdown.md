@@ -12,7 +12,7 @@ The smallest deployment that answers them is Bixby's own, because the requests g
 
 ## Method
 
-142 virtual machines with shared AMD EPYC vCPUs, Java 17 and Kafka 4.4.0, set up as in [multi-host.md](../docs/multi-host.md). Each site had a controller, 40 brokers of 4 vCPUs with replication factor 3,
+142 virtual machines with shared AMD EPYC vCPUs, Java 17 and Kafka 4.4.0, set up as in [multi-host.md](../testbed/README.md#separate-machines). Each site had a controller, 40 brokers of 4 vCPUs with replication factor 3,
 and three workers, each pinned to 4 of 6 vCPUs. The round trip was 2 to 3 ms within a site and 90 ms to Harbor, and the MTU 60,000 bytes. The network is a tunnel that runs on the machines' own vCPUs.
 At any time the hosts withheld over 20% of the CPU from about 5% of the machines.
 

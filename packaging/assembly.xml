@@ -24,9 +24,7 @@
         <include>monitoring/**</include>
         <include>CHANGELOG.md</include>
         <include>CONTRIBUTING.md</include>
-        <include>journal/**</include>
-        <include>worker/src/main/protobuf/**</include>
-        <include>worker/src/main/java/**/ColumnFormat.java</include>
+        <include>testbed/README.md</include>
       </includes>
     </fileSet>
     <fileSet>

@@ -33,7 +33,7 @@ With truncations too, the simulation skipped records, with and without the fix: 
 `SinkSimulationTest.skipsNoRecordIfCopiesAreEmptiedAfterCrashes` then had a copy that was no prefix of its origin. The cause was not traced. Nothing shows that this owner started directly after the stored record, and equal timestamps defeat the check of the count.
 The map would have to name each new producer with its first sequence, which would cover only an owner's first 200 ms.
 
-Since [copies follow their origin's log start](../../docs/retention.md), the origin has normally deleted whatever a copy deletes. Workers also delete nothing beyond the stored map (`CopyTrimmerIT.deletesNoRecordBeyondTheStoredMap`). The duplicates then need a `DeleteRecords` by an operator, or a retention override.
+Since [copies follow their origin's log start](../../docs/topics.md#retention), the origin has normally deleted whatever a copy deletes. Workers also delete nothing beyond the stored map (`CopyTrimmerIT.deletesNoRecordBeyondTheStoredMap`). The duplicates then need a `DeleteRecords` by an operator, or a retention override.
 
 ## The count skipped records
 

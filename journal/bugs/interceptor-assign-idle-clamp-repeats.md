@@ -18,4 +18,4 @@ While the consumer is behind the translation, the interceptor omits the partitio
 **Tests.** `ProcessedRecordFilterTest.dropsUpToATranslationThatOvertookAnIdleConsumer` and the four after it; `PositionLookupTest`. The finder's script repeats 0 of 400 records in 3 of 3 moves.
 
 **Cost.** One or two offset requests per poll and partition while the consumer is behind. A translation that lands between a poll and the consumer's first commit in that partition
-still makes the commit a rewind; that is a [known limit](../../docs/known-issues.md#unavoidable-limits).
+still makes the commit a rewind; that is a [known limit](../../docs/known-issues.md).

@@ -36,7 +36,7 @@ Wrong guess: duplicates after a takeover in the first test run came from the tes
 **Test.** `MissedTombstoneTest`
 
 **Cost and limits.** A scan transfers the whole partition, and also runs for a gap of superseded values or markers, and after a takeover for backdated records.
-The gap is missed if the lag is below 10 s. [docs/retention.md](../../docs/retention.md#missed-tombstones) lists the keys that stay.
+The gap is missed if the lag is below 10 s. [docs/retention.md](../../docs/topics.md#retention) lists the keys that stay.
 
 **Keys that the first repair left.**
 

@@ -37,7 +37,7 @@ They were not measured separately. `OpenCheckpointAgeBugsTest` still shows the m
 | Command | Build | Seed | Oldest checkpoint | In the backlog | Recovery | vCPU wait |
 |---|---|---|---|---|---|---|
 | `--kill-worker` | A to D | 1211 | **11.1** | 9.0 | 153 | 131 |
-| [Three workers](../../docs/performance.md#checkpoint-age-in-a-backlog) | f081fa6 | 1231 | **19.7** | At least **11.6** | 199 | 722 |
+| [Three workers](../earlier-measurements.md#checkpoint-age-in-a-backlog) | f081fa6 | 1231 | **19.7** | At least **11.6** | 199 | 722 |
 | | f081fa6 | 1232 | **12.3** | **12.3** | 228 | 1,607 |
 | | f081fa6 | 1233 | **10.2** | **10.2** | 206 | 174 |
 | The same with `--outage 70s` | cac90ee, before A to F | 1241 | **16.2** | **16.2** | 101 | 113 |

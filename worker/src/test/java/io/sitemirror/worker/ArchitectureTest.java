@@ -18,10 +18,10 @@ import java.util.Map;
 import org.apache.kafka.common.annotation.InterfaceAudience;
 import org.junit.jupiter.api.Test;
 
-/** Compares the packages of the worker with the tables in {@code docs/architecture.md}. */
+/** Compares the packages of the worker with the table in {@code CONTRIBUTING.md}. */
 class ArchitectureTest {
     private static final String ROOT_PREFIX = "io.sitemirror.worker.";
-    private static final String DOCUMENT = Documents.read(Path.of("docs/architecture.md"));
+    private static final String DOCUMENT = Documents.read(Path.of("CONTRIBUTING.md"));
 
     /** Leaves out the generated Protobuf classes, which use no other package. */
     private static final JavaClasses CLASSES = new ClassFileImporter()

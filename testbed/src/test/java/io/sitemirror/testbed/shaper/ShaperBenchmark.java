@@ -10,7 +10,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 
-/** Measures the shaper's delay error, throughput and accounting error. docs/testbed.md has the command. */
+/**
+ * Measures the shaper's delay error, throughput and accounting error. Run its main method with the classes of {@code
+ * testbed/target/test-classes} and the jars of {@code testbed/target} and {@code testbed/target/lib}.
+ */
 public final class ShaperBenchmark {
     private static final Duration WINDOW = Duration.ofSeconds(1);
     private static final long SEND_DURATION_NANOS = 4_000_000_000L;

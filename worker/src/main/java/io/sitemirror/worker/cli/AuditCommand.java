@@ -27,7 +27,10 @@ import picocli.CommandLine.Option;
 @Command(
         name = "audit",
         description =
-                "Show what the loss of a site would do now: which groups could move, which would break, and which producers would find no topic. It changes nothing, and exits with 1 unless every audited target is prepared.")
+                "Show what the loss of a site would do now: which groups could move, which would break, and which producers would find no topic. It changes nothing, and exits with 1 unless every audited target is prepared.",
+        footer = {
+            "%nA target is not prepared if a group has an unaccepted state whose action is decide, repair, resolve, rewind or declare; if a topic of the lost site exists there only as a copy; if a lag or checkpoint age is above 10 s; or if a site or worker does not answer. ACLs and schemas are not examined."
+        })
 final class AuditCommand implements Callable<Integer> {
     /** The {@code unauditedSites} are the survivors whose certificate this host lacks. */
     record Report(boolean prepared, List<Audit> audits, List<String> unauditedSites) {}

@@ -22,7 +22,8 @@ import picocli.CommandLine.Option;
 @Command(
         name = "check",
         description =
-                "Validate the file; with a site, also connectivity, permissions, durability, retention, budget and schema IDs. It fails if a promise is known to break; warnings do not change the exit code.")
+                "Validate the file; with a site, also connectivity, permissions, durability, retention, budget and schema IDs. It fails if a promise is known to break; warnings do not change the exit code.",
+        footer = {"%nIt tests group ACLs only with sample IDs, and only Create on topics that do not exist yet."})
 final class CheckCommand implements Callable<Integer> {
     @Option(names = "--config", required = true, paramLabel = "FILE", description = "The configuration file.")
     private Path file;

@@ -22,7 +22,10 @@ import picocli.CommandLine.Option;
 @Command(
         name = "failover",
         description =
-                "Wait until groups can start at a site with no skip and no repeat, and resolve their conflicts. Optional for unplanned moves.")
+                "Wait until groups can start at a site with no skip and no repeat, and resolve their conflicts. Optional for unplanned moves.",
+        footer = {
+            "%nIt does not wait for an unreachable site. Such a site may have later commits, so it prevents exit code 0 unless --from names another. A dry run exits with 0 whenever a group matches."
+        })
 final class FailoverCommand implements Callable<Integer> {
     record Report(
             boolean ready,

@@ -43,7 +43,11 @@ import picocli.CommandLine.Option;
 @Command(
         name = "reset-offsets",
         description =
-                "Move a stopped group to the first records at or after a time. Unlike Kafka's own lookup, this is exact in copies.")
+                "Move a stopped group to the first records at or after a time. Unlike Kafka's own lookup, this is exact in copies.",
+        footer = {
+            "%nIt changes nothing and exits with 1 unless every site confirms that the group has stopped, and the origin confirms that a copy's start or end is the first record from TIME on. With --allow-incomplete, all sites skip the records that precede the copy's start.",
+            "%nIt exits with 1 after its commit if the workers do not store the reset within --timeout."
+        })
 final class ResetOffsetsCommand implements Callable<Integer> {
     private static final Duration ORIGIN_REQUEST_TIMEOUT = Duration.ofSeconds(30);
 

@@ -34,7 +34,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "status", description = "Show a site's flows, checkpoints, links and problems, or the selected views.")
+@Command(
+        name = "status",
+        description = "Show a site's flows, checkpoints, links and problems, or the selected views.",
+        footer = {"%nIt exits with 0 whenever a worker answers, also if there are problems."})
 final class StatusCommand implements Callable<Integer> {
     /** The selected views. The {@code groups} are those of each other site, as {@code audit} assesses them. */
     @JsonInclude(JsonInclude.Include.NON_NULL)

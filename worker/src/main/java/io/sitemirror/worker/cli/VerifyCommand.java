@@ -18,7 +18,14 @@ import org.apache.commons.lang3.function.Failable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
-@Command(name = "verify", description = "Compare a site's copies with their origins by digest, inside the link budget.")
+@Command(
+        name = "verify",
+        description = "Compare a site's copies with their origins by digest, inside the link budget.",
+        footer = {
+            "%nIt reads every record at both sites. Exit code 0 means that the copies have every record that their origins had when it began.",
+            "%nIt exits with 1 for a missing, repeated, altered or foreign record, for a deleted key that a copy still has, and for a copy that is absent, paused, blocked or over 10 s behind.",
+            "%nIt cannot compare records that the origin has deleted, compacted or lost. Both ends use the workers' batch decoder, so it cannot find a fault of that decoder."
+        })
 final class VerifyCommand implements Callable<Integer> {
     record Report(boolean verified, List<VerificationReport> origins) {}
 

@@ -20,7 +20,7 @@ public record LinkConfig(
         // peer's lag. Set it where outbound traffic is the limit or is billed. See journal/link-relay.md.
         @Setting(
                 description =
-                        "One of `peers`. The other peers copy the records of `site` from it, so that they [cross the link once](peer-copies.md#cross-a-link-once).",
+                        "One of `peers`. The other peers copy the records of `site` from it, so that they cross the link once.",
                 siteReference = true,
                 defaultValue = "null")
         @Nullable

@@ -32,12 +32,12 @@ public record ReplicationConfig(
 
         @Setting(
                 description =
-                        "Copies records also to brokers whose [timeouts](kafka-settings.md) let a paused worker write a batch twice.",
+                        "Copies records also to brokers whose [timeouts](install.md#kafka-settings) let a paused worker write a batch twice.",
                 defaultValue = "false")
         boolean allowUnsafeTimeouts,
 
         @Setting(
-                description = "How long a copy [keeps records](retention.md) after its origin has deleted them.",
+                description = "How long a copy [keeps records](topics.md#retention) after its origin has deleted them.",
                 defaultValue = "1h")
         Duration deletionDelay,
 
