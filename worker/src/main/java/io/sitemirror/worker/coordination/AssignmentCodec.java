@@ -57,6 +57,7 @@ final class AssignmentCodec {
                 .setCapacityPercent(member.capacityPercent())
                 .setDisconnected(member.connectivityPenalty() == ConnectivityMonitor.DISCONNECTED_PENALTY)
                 .setConnectivityPenalty(member.connectivityPenalty())
+                .setWeightPercent(member.weightPercent())
                 .putAllConfigDigests(member.configDigests());
         member.ownedShards().forEach((pool, shards) -> message.putOwnedShards(pool, encodeIndexes(shards)));
         return message.build().toByteArray();
@@ -79,6 +80,7 @@ final class AssignmentCodec {
                     message.getDisconnected()
                             ? ConnectivityMonitor.DISCONNECTED_PENALTY
                             : message.getConnectivityPenalty(),
+                    message.getWeightPercent() > 0 ? message.getWeightPercent() : ShardWeight.FULL_PERCENT,
                     message.getConfigDigestsMap());
         } catch (IllegalArgumentException e) {
             throw new IOException("Invalid member metadata: " + e.getMessage(), e);

@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
  * SYNCING -> JOINING  it does not, or the request failed
  * STABLE  -> JOINING  the coordinator reports a rebalance or an eviction, the configured sites changed,
  *                     this worker's file changed while any worker is on standby,
- *                     or this worker has capacity for more shards or has to give them up
+ *                     or this worker has capacity for more shards, has another weight, or has to give them up
  * any     -> LEFT     the worker shuts down
  * </pre>
  *
@@ -72,6 +72,7 @@ final class GroupMember {
     private int evaluatedCapacityPercent;
     private long reachableUntilNanos;
     private int connectivityPenalty;
+    private int weightPercent = ShardWeight.FULL_PERCENT;
     private boolean heartbeatInFlight;
     private boolean heartbeatOutdated;
     private boolean syncInFlight;
@@ -113,6 +114,7 @@ final class GroupMember {
         byte[] metadata = AssignmentCodec.encodeMember(
                 Member.of(context.self(), joinedOrigins, assignment)
                         .withCapacity(evaluatedCapacityPercent, connectivityPenalty)
+                        .withWeight(weightPercent)
                         .withConfigDigests(joinedDigests),
                 generation);
         Consumer<byte[]> sendJoinRequest = ignoreIfStale(bytes ->
@@ -204,6 +206,14 @@ final class GroupMember {
                             ? "Giving up all shards, provided that other workers have connections that this one lacks"
                             : "Accepting shards again");
             connectivityPenalty = newPenalty;
+            joinGroup();
+        }
+    }
+
+    /** Starts a rebalance if the value has changed. It is ignored during a rebalance, so the caller repeats it. */
+    void setWeight(int percent) {
+        if (state == State.STABLE && weightPercent != percent) {
+            weightPercent = percent;
             joinGroup();
         }
     }

@@ -10,6 +10,7 @@ import io.sitemirror.worker.link.Transport;
 import io.sitemirror.worker.runtime.FaultHandler;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.status.ProblemRegistry;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -63,7 +64,15 @@ public final class GroupMembership implements Membership, AutoCloseable {
             WarmUp warmUp) {
         KafkaEventLoop eventLoop = clients.startEventLoop("membership");
         return new GroupMembership(
-                new WorkerContext(site, self, config, eventLoop, transport, problems, warmUp::getCapacityPercent),
+                new WorkerContext(
+                        site,
+                        self,
+                        config,
+                        eventLoop,
+                        transport,
+                        problems,
+                        warmUp::getCapacityPercent,
+                        new CpuSampler(Path.of("/proc"))::sampleUsage),
                 registry,
                 new BrokerGroupProtocol(eventLoop, GROUP_ID, self.address().toString()),
                 eventLoop::close);

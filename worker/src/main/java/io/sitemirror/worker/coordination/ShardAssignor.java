@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The exception is a worker during its {@link WarmUp}, provided that another is further in its own. It takes over shards of
  * running workers only up to its capacity, but keeps what it has and gets its part of the shards without an owner.
+ * A worker with a lower {@link ShardWeight} than another's keeps only its proportion of each pool.
  */
 final class ShardAssignor {
     /**
@@ -33,6 +34,7 @@ final class ShardAssignor {
      * @param capacityPercent the percentage of an equal share that it can take over from running workers
      * @param connectivityPenalty the result of its {@link ConnectivityMonitor}. It gets no shards if at least half of the
      *     workers have a lower one; fewer could not carry the load.
+     * @param weightPercent its {@link ShardWeight}
      * @param configDigests the {@link ConfigDigests} of its file, which a worker of release 023d4171 does not send
      */
     record Member(
@@ -42,11 +44,20 @@ final class ShardAssignor {
             Map<String, List<Integer>> ownedShards,
             int capacityPercent,
             int connectivityPenalty,
+            int weightPercent,
             Map<String, Long> configDigests) {
         /** Describes {@code worker} as the owner of what it has in {@code assignment}, at full capacity. */
         static Member of(WorkerInfo worker, Set<String> origins, @Nullable SiteAssignment assignment) {
             if (assignment == null) {
-                return new Member(worker, origins, 0, Map.of(), WarmUp.FULL_CAPACITY_PERCENT, 0, Map.of());
+                return new Member(
+                        worker,
+                        origins,
+                        0,
+                        Map.of(),
+                        WarmUp.FULL_CAPACITY_PERCENT,
+                        0,
+                        ShardWeight.FULL_PERCENT,
+                        Map.of());
             }
             Map<String, List<Integer>> ownedShards = new TreeMap<>();
             ShardPools.getOwners(assignment)
@@ -57,15 +68,42 @@ final class ShardAssignor {
                                     .boxed()
                                     .toList()));
             return new Member(
-                    worker, origins, assignment.generation(), ownedShards, WarmUp.FULL_CAPACITY_PERCENT, 0, Map.of());
+                    worker,
+                    origins,
+                    assignment.generation(),
+                    ownedShards,
+                    WarmUp.FULL_CAPACITY_PERCENT,
+                    0,
+                    ShardWeight.FULL_PERCENT,
+                    Map.of());
         }
 
         Member withCapacity(int percent, int penalty) {
-            return new Member(worker, origins, generation, ownedShards, percent, penalty, configDigests);
+            return new Member(worker, origins, generation, ownedShards, percent, penalty, weightPercent, configDigests);
+        }
+
+        Member withWeight(int percent) {
+            return new Member(
+                    worker,
+                    origins,
+                    generation,
+                    ownedShards,
+                    capacityPercent,
+                    connectivityPenalty,
+                    percent,
+                    configDigests);
         }
 
         Member withConfigDigests(Map<String, Long> digests) {
-            return new Member(worker, origins, generation, ownedShards, capacityPercent, connectivityPenalty, digests);
+            return new Member(
+                    worker,
+                    origins,
+                    generation,
+                    ownedShards,
+                    capacityPercent,
+                    connectivityPenalty,
+                    weightPercent,
+                    digests);
         }
     }
 
@@ -177,6 +215,7 @@ final class ShardAssignor {
         void retainOwnedShards() {
             Map<WorkerInfo, List<Integer>> claims = findValidClaims();
             limitColdWorkers(claims);
+            limitSlowWorkers();
             int quota = shardCount / members.size();
             while (quota < shardCount && countShardsWithin(quota + 1) <= shardCount) {
                 quota++;
@@ -184,9 +223,9 @@ final class ShardAssignor {
             Map<WorkerInfo, Integer> firstExcessShards = new LinkedHashMap<>();
             for (Map.Entry<WorkerInfo, List<Integer>> claim : claims.entrySet()) {
                 for (int shard : claim.getValue()) {
-                    if (getShardCount(claim.getKey()) < quota) {
+                    if (getShardCount(claim.getKey()) < Math.min(quota, getShardLimit(claim.getKey()))) {
                         assignShard(shard, claim.getKey());
-                    } else {
+                    } else if (quota < getShardLimit(claim.getKey())) {
                         firstExcessShards.putIfAbsent(claim.getKey(), shard);
                     }
                 }
@@ -244,6 +283,29 @@ final class ShardAssignor {
                                         ? getCapacity(shardCount, members.size(), member.capacityPercent())
                                         : shardCount),
                         Math::max);
+            }
+        }
+
+        /**
+         * Rounds up, so that the leadership stays where it is. One of the workers that are furthest in their warm-up remains
+         * without a limit.
+         */
+        private void limitSlowWorkers() {
+            Member strongest = Collections.max(
+                    members, Comparator.comparingInt(Member::capacityPercent).thenComparingInt(Member::weightPercent));
+            double totalWeight = members.stream()
+                    .mapToDouble(member -> member.capacityPercent() < strongest.capacityPercent()
+                            ? (double) member.weightPercent() * member.capacityPercent() / strongest.capacityPercent()
+                            : member.weightPercent())
+                    .sum();
+            for (Member member : members) {
+                if (member.weightPercent() < strongest.weightPercent()
+                        && !member.worker().equals(strongest.worker())) {
+                    shardLimits.merge(
+                            member.worker(),
+                            (int) Math.ceil((double) shardCount * member.weightPercent() / totalWeight),
+                            Math::min);
+                }
             }
         }
 

@@ -22,6 +22,7 @@ final class SiteCoordinator {
     private final SiteIdentity identity;
     private final ObservableValue<Map<String, SiteAssignment>> assignments;
     private final GroupMember member;
+    private final ShardWeight weight;
     private final FailureDetector failureDetector;
     private final MemberLookup memberLookup;
     private final ClusterIdVerifier verifier;
@@ -45,6 +46,7 @@ final class SiteCoordinator {
         this.identity = identity;
         this.assignments = assignments;
         member = new GroupMember(context, identity, protocol, this::onMemberChange);
+        weight = new ShardWeight(context);
         failureDetector = new FailureDetector(context, member, protocol, this::adoptRemoteSites);
         memberLookup = new MemberLookup(member, protocol, failureDetector::setWorkers);
         verifier = new ClusterIdVerifier(context, registry, identity.clusterId());
@@ -85,8 +87,19 @@ final class SiteCoordinator {
                     remoteSites.keySet(), getReachableSites(), failureDetector.getHeartbeats(), needsLocalPeer());
         }
         member.setConnectivityPenalty(connectivity.getPenalty());
+        weight.onTick(getPeerAvailabilities());
+        member.setWeight(weight.getPercent());
         announceState();
         heartbeatAnnouncer.sendToAll();
+    }
+
+    /** Omits the peers that are earlier in their warm-up, because their load is not comparable. */
+    private List<Integer> getPeerAvailabilities() {
+        int capacityPercent = context.capacityPercent().getAsInt();
+        return failureDetector.getHeartbeats().stream()
+                .filter(heartbeat -> heartbeat.getCapacityPercent() >= capacityPercent)
+                .map(Announcement::getCpuAvailabilityPercent)
+                .toList();
     }
 
     /** A link's owner leases to its own workers, and only a local worker may relay that. */
@@ -210,6 +223,8 @@ final class SiteCoordinator {
         heartbeatAnnouncer.publish(announcement
                 .setCoordinatorReachable(member.isCoordinatorReachable())
                 .addAllReachableSites(getReachableSites())
+                .setCapacityPercent(context.capacityPercent().getAsInt())
+                .setCpuAvailabilityPercent(weight.getAvailabilityPercent())
                 .setRebalancing(!member.isStable())
                 .build());
     }

@@ -8,6 +8,7 @@ import io.sitemirror.worker.status.ProblemRegistry;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 
 /** What the state machines of one worker share. */
 record WorkerContext(
@@ -17,7 +18,8 @@ record WorkerContext(
         Scheduler scheduler,
         Transport transport,
         ProblemRegistry problems,
-        IntSupplier capacityPercent) {
+        IntSupplier capacityPercent,
+        Supplier<CpuUsage> cpuUsage) {
     /** Returns the other sites of the current configuration. */
     Set<String> getOtherSites() {
         return new TreeSet<>(config.get().getOtherSites(site));

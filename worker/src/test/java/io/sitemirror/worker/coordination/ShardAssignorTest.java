@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -50,6 +51,38 @@ class ShardAssignorTest {
         assertThat(findPreviousOwnersOfMovedShards(grown, shrunk)).doesNotContainAnyElementsOf(remainingWorkers);
         ShardPools.getOwners(shrunk).values().forEach(owners -> assertBalanced(remainingWorkers, owners));
         ShardPools.getOwners(grown).values().forEach(owners -> assertBalanced(workers, owners));
+    }
+
+    @Property(tries = 200)
+    void weightsLimitSharesAndKeepTheAssignmentStable(
+            @ForAll @IntRange(min = 2, max = 20) int workerCount, @ForAll Random random) {
+        List<WorkerInfo> workers = createWorkers(workerCount);
+        List<Integer> weights = random.ints(workerCount, 25, 200)
+                .mapToObj(weight -> Math.min(weight, ShardWeight.FULL_PERCENT))
+                .toList();
+        List<Integer> capacities = random.ints(workerCount, 0, 300)
+                .mapToObj(capacity -> Math.min(capacity, WarmUp.FULL_CAPACITY_PERCENT))
+                .toList();
+        BiFunction<SiteAssignment, Boolean, SiteAssignment> rebalance = (previous, warm) -> ShardAssignor.assignShards(
+                "north",
+                2,
+                IDENTITY,
+                IntStream.range(0, workerCount)
+                        .mapToObj(index -> Member.of(workers.get(index), ORIGINS, previous)
+                                .withCapacity(warm ? WarmUp.FULL_CAPACITY_PERCENT : capacities.get(index), 0)
+                                .withWeight(weights.get(index)))
+                        .toList());
+
+        SiteAssignment warmingUp = rebalance.apply(assignShards(IDENTITY, workers.subList(0, 1), null), false);
+        SiteAssignment weighted = rebalance.apply(warmingUp, true);
+
+        assertThat(warmingUp.positionOwners()).hasSize(50);
+        assertThat(rebalance.apply(weighted, true)).isEqualTo(weighted);
+        int totalWeight = weights.stream().mapToInt(Integer::intValue).sum();
+        for (int index = 0; index < workerCount; index++) {
+            assertThat(Collections.frequency(weighted.positionOwners(), workers.get(index)))
+                    .isLessThanOrEqualTo(50 * weights.get(index) / totalWeight + 1);
+        }
     }
 
     @Test

@@ -88,6 +88,7 @@ final class SimulatedDeployment {
     final class Site {
         final SimulatedGroupCoordinator coordinator = new SimulatedGroupCoordinator(simulation, random);
         final ObservableValue<MirrorConfig> config = new ObservableValue<>(THREE_SITES);
+        final Map<Integer, CpuUsage> cpuUsages = new TreeMap<>();
         private final Map<Integer, Worker> workers = new TreeMap<>();
         private final String name;
         InMemorySiteRegistry registry;
@@ -118,7 +119,8 @@ final class SimulatedDeployment {
                     process,
                     network.addWorker(name, self.address(), process),
                     new ProblemRegistry(),
-                    capacityPercent);
+                    capacityPercent,
+                    () -> cpuUsages.getOrDefault(index, CpuUsage.NONE));
             workers.put(
                     index,
                     new Worker(

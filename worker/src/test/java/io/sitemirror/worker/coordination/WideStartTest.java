@@ -107,7 +107,8 @@ class WideStartTest {
                         scheduler,
                         worker.transport,
                         problems,
-                        () -> WarmUp.FULL_CAPACITY_PERCENT),
+                        () -> WarmUp.FULL_CAPACITY_PERCENT,
+                        () -> CpuUsage.NONE),
                 new InMemorySiteRegistry(worker.site),
                 coordinators
                         .computeIfAbsent(worker.site, site -> new SimulatedGroupCoordinator(scheduler.timers, random))
