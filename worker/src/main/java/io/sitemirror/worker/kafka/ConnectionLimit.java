@@ -20,7 +20,7 @@ final class ConnectionLimit {
             "max.connection.creation.rate");
 
     /** Ten times the connections of a worker with extended ranges. */
-    private static final int MIN_LIMIT = 2_200;
+    private static final int MIN_LIMIT = 4_800;
 
     private static final long REFRESH_INTERVAL_MS = 10_000;
     private static final long RETRY_INTERVAL_MS = 500;

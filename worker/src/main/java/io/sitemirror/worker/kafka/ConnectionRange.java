@@ -19,7 +19,7 @@ public enum ConnectionRange {
     UNCOMMITTED_FETCH(2, 5),
     COMMITTED_FETCH(4, 7),
     TRANSACTION(3, 24),
-    GROUP_WRITE(12, 128);
+    GROUP_WRITE(12, 384);
 
     /** For metadata and lookups, which a broker answers without waiting for other brokers. */
     public static final int LOOKUP_INDEX = 0;

@@ -11,9 +11,9 @@ class ConnectionLimitTest {
     @ParameterizedTest
     @CsvSource({
         "'', true",
-        "2200, true",
-        "2199, false",
-        "'host:5000, [::1]:3000', true",
+        "4800, true",
+        "4799, false",
+        "'host:5000, [::1]:6000', true",
         "'host:5000,10.0.0.1:100', false"
     })
     void lowestLimitDecides(String value, boolean expected) {

@@ -20,22 +20,22 @@ class ConnectionPoolTest {
         limitsHigh = true;
         ConnectionPool pool = createPool(ConnectionRange.GROUP_WRITE);
         List<ConnectionPool.Lease> leases = new ArrayList<>();
-        IntStream.range(0, 200).forEach(key -> pool.acquireConnection(1, key, leases::add));
+        IntStream.range(0, 600).forEach(key -> pool.acquireConnection(1, key, leases::add));
         clock.advanceTime(Duration.ofMillis(100));
         assertThat(leases).hasSize(24);
         clock.advanceTime(Duration.ofSeconds(1));
-        assertThat(leases).hasSize(128);
+        assertThat(leases).hasSize(384);
 
-        for (int index = 0; index < 200; index++) {
+        for (int index = 0; index < 600; index++) {
             leases.get(index).release().run();
         }
         clock.advanceTime(Duration.ofSeconds(30));
         leases.clear();
-        IntStream.range(0, 200).forEach(key -> pool.acquireConnection(1, key, leases::add));
+        IntStream.range(0, 600).forEach(key -> pool.acquireConnection(1, key, leases::add));
 
         assertThat(leases).hasSize(12);
         assertThat(closedIndexes)
-                .hasSize(128 - 12)
+                .hasSize(384 - 12)
                 .doesNotContainAnyElementsOf(leases.stream()
                         .map(ConnectionPool.Lease::connectionIndex)
                         .toList());
@@ -50,9 +50,9 @@ class ConnectionPoolTest {
             pool.acquireConnection(1, "shard", leases::add);
         }
 
-        clock.advanceTime(Duration.ofMillis(400));
+        clock.advanceTime(Duration.ofMillis(500));
 
-        assertThat(leases).hasSize(128 - 128 / 6);
+        assertThat(leases).hasSize(384 - 384 / 6);
     }
 
     @Test

@@ -70,6 +70,9 @@ final class SimulatedGroupCoordinator {
     /** A larger request exceeds the {@code max.message.bytes} of {@code __consumer_offsets}. */
     int maxRequestOffsetCount = Integer.MAX_VALUE;
 
+    /** How many TxnOffsetCommit requests a worker can have in flight. */
+    int connectionCount = Integer.MAX_VALUE;
+
     private long busyUntilNanos = Long.MIN_VALUE;
 
     /** Whether a plain commit has its topic ID, as from Kafka 4.3 on. */
@@ -214,6 +217,7 @@ final class SimulatedGroupCoordinator {
 
     private final class Writer implements GroupWriter {
         private final Scheduler process;
+        private int busyConnectionCount;
 
         Writer(Scheduler process) {
             this.process = process;
@@ -238,8 +242,10 @@ final class SimulatedGroupCoordinator {
                     process,
                     getPartition(GroupRecord.TOPIC, group),
                     () -> appendTranslations(producer, group, commits),
-                    cluster.delayByReplication(process, onResult),
-                    onFailure);
+                    cluster.delayByReplication(
+                            process, getPartition(GroupRecord.TOPIC, group), releaseBefore(onResult)),
+                    releaseBefore(onFailure));
+            busyConnectionCount++;
             TopicPartition verifier = SimulatedBrokers.getTransactionPartition(producer.transactionalId());
             process.schedule(
                     Duration.ofNanos(busyUntilNanos - clock.getNanoTime()),
@@ -248,7 +254,14 @@ final class SimulatedGroupCoordinator {
 
         @Override
         public boolean hasSpareConnection(String routingGroup) {
-            return busyUntilNanos <= clock.getNanoTime();
+            return busyUntilNanos <= clock.getNanoTime() && busyConnectionCount < connectionCount;
+        }
+
+        private <T> Consumer<T> releaseBefore(Consumer<T> callback) {
+            return result -> {
+                busyConnectionCount--;
+                callback.accept(result);
+            };
         }
 
         @Override
@@ -266,7 +279,8 @@ final class SimulatedGroupCoordinator {
                     offset -> onSuccess.run(),
                     onFailure);
             // Readers also see the record only once it is replicated.
-            cluster.delayByReplication(process, Runnable::run).accept(write);
+            cluster.<Runnable>delayByReplication(process, getPartition(GroupRecord.TOPIC, group), Runnable::run)
+                    .accept(write);
         }
 
         @Override
@@ -314,7 +328,7 @@ final class SimulatedGroupCoordinator {
                     process,
                     partition,
                     () -> cluster.getLog(partition).appendBatch(batch),
-                    cluster.delayByReplication(process, offset -> onSuccess.run()),
+                    cluster.delayByReplication(process, partition, offset -> onSuccess.run()),
                     onFailure));
         }
 

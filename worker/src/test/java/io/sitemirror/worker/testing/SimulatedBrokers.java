@@ -24,6 +24,7 @@ public final class SimulatedBrokers {
 
     private final Map<TopicPartition, List<Integer>> replicas = new HashMap<>();
     private final Map<Integer, CoordinatorReplicas> coordinatorReplicas = new HashMap<>();
+    private final Map<Integer, Duration> writeDelays = new HashMap<>();
     private final List<Runnable> stalledTasks = new ArrayList<>();
     private final SimulatedCluster cluster;
     private int brokerCount = 1;
@@ -76,6 +77,20 @@ public final class SimulatedBrokers {
     public int getLeaderId(TopicPartition partition) {
         List<Integer> brokerIds = getReplicas(partition);
         return brokerIds.get(fenced && brokerIds.get(0) == failedBrokerId ? 1 : 0);
+    }
+
+    /** Sets how long every write waits for a replica on {@code brokerId}, in addition to the cluster's delay. */
+    public void setWriteDelay(int brokerId, Duration delay) {
+        writeDelays.put(brokerId, delay);
+    }
+
+    Duration getWriteDelay(TopicPartition partition) {
+        return writeDelays.isEmpty()
+                ? Duration.ZERO
+                : getReplicas(partition).stream()
+                        .map(brokerId -> writeDelays.getOrDefault(brokerId, Duration.ZERO))
+                        .max(Duration::compareTo)
+                        .orElseThrow();
     }
 
     /** Stops a broker, which the controller fences after {@code failoverTime}. */

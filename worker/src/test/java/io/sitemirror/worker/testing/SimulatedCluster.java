@@ -220,11 +220,14 @@ public final class SimulatedCluster {
         replicationDelay = delay;
     }
 
-    /** Returns a callback that passes a write's result to {@code onResult} after the replication delay. */
-    public <T> Consumer<T> delayByReplication(Scheduler process, Consumer<T> onResult) {
-        return replicationDelay.isZero()
-                ? onResult
-                : result -> process.schedule(replicationDelay, () -> onResult.accept(result));
+    /** Returns a callback that passes a write's result to {@code onResult} after the replication delay of {@code partition}. */
+    public <T> Consumer<T> delayByReplication(Scheduler process, TopicPartition partition, Consumer<T> onResult) {
+        Duration delay = getReplicationDelay(partition);
+        return delay.isZero() ? onResult : result -> process.schedule(delay, () -> onResult.accept(result));
+    }
+
+    private Duration getReplicationDelay(TopicPartition partition) {
+        return replicationDelay.plus(brokers.getWriteDelay(partition));
     }
 
     /** Runs {@code task} at a broker after one network delay. */
@@ -234,11 +237,11 @@ public final class SimulatedCluster {
 
     /** Runs {@code appendMarker} after one network delay, and the replication of the decision and of the marker. */
     void scheduleMarker(String transactionalId, TopicPartition partition, Runnable appendMarker) {
+        TopicPartition transactionPartition = SimulatedBrokers.getTransactionPartition(transactionalId);
         simulation.schedule(
-                drawDelay().plus(replicationDelay.multipliedBy(2)),
+                drawDelay().plus(getReplicationDelay(transactionPartition)).plus(getReplicationDelay(partition)),
                 () -> brokers.runWhenWritable(
-                        SimulatedBrokers.getTransactionPartition(transactionalId),
-                        () -> brokers.runWhenWritable(partition, appendMarker)));
+                        transactionPartition, () -> brokers.runWhenWritable(partition, appendMarker)));
     }
 
     Random getRandom() {

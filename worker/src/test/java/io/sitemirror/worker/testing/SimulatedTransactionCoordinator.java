@@ -359,7 +359,8 @@ public final class SimulatedTransactionCoordinator {
                 Consumer<T> onResult,
                 Consumer<KafkaException> onFailure) {
             TopicPartition partition = SimulatedBrokers.getTransactionPartition(transactionalId);
-            cluster.sendWrite(process, partition, handler, cluster.delayByReplication(process, onResult), error -> {
+            Consumer<T> onReplicated = cluster.delayByReplication(process, partition, onResult);
+            cluster.sendWrite(process, partition, handler, onReplicated, error -> {
                 if (error instanceof RetriableException
                         && (resend || !(error instanceof DisconnectException))
                         && process.getNanoTime() < deadlineNanos) {

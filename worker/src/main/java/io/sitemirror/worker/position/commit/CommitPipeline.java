@@ -64,6 +64,11 @@ final class CommitPipeline {
         context.commitScheduler().execute(this::sendRequests);
     }
 
+    /** Returns the highest latency of a request. The results must have been delivered. */
+    long getLatencyNanos() {
+        return latencyNanos;
+    }
+
     void cancelRequests() {
         cancelled = true;
     }

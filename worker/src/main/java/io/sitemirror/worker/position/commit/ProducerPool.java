@@ -32,6 +32,8 @@ public final class ProducerPool {
     /** Enough for an ID in each of the default 50 partitions of {@code __transaction_state}. IDs are reused. */
     private static final int ID_COUNT = 256;
 
+    private static final Duration MIN_STALL_TIMEOUT = Duration.ofMillis(400);
+
     /** One failed broker can stall several IDs in a row. */
     private static final int STALL_COUNT_FOR_BACKOFF = 3;
 
@@ -46,6 +48,9 @@ public final class ProducerPool {
 
     /** A longer stall waits for a failover, after which the transaction's offsets may be those of a lost tail. */
     private static final long MAX_STALL_NANOS = Duration.ofMillis(1_500).toNanos();
+
+    /** Covers the intervals in which an overloaded broker happens to be fast. */
+    private static final long AVOIDANCE_NANOS = Duration.ofSeconds(60).toNanos();
 
     /** A step that began at {@code stepNanos}, and was found stalled at {@code startNanos}. */
     private static final class Stall {
@@ -68,8 +73,11 @@ public final class ProducerPool {
     /** By ID index, when the ID stalled. */
     private final Map<Integer, Long> stalledIds = new TreeMap<>();
 
+    /** By ID index, until when the ID's brokers are avoided because it was slow. */
+    private final Map<Integer, Long> slowIds = new TreeMap<>();
+
     private final Set<String> reportedIds = new HashSet<>();
-    private final Backoff stallTimeout = new Backoff(Duration.ofMillis(400), Duration.ofSeconds(30));
+    private final Backoff stallTimeout = new Backoff(MIN_STALL_TIMEOUT, Duration.ofSeconds(30));
     private final TransactionTimeout transactionTimeout;
     private final ShardSession session;
     private final ShardClaim claim;
@@ -102,6 +110,7 @@ public final class ProducerPool {
                 .entrySet()
                 .removeIf(entry ->
                         session.getNanoTime() - entry.getValue() > EXCLUSION_NANOS && !isInitializing(entry.getKey()));
+        recovered |= slowIds.values().removeIf(endNanos -> endNanos < session.getNanoTime());
         CoordinatorReplicas currentReplicas = session.getContext().writer().getCoordinatorReplicas();
         if (preferred == null
                 || recovered
@@ -147,10 +156,19 @@ public final class ProducerPool {
         return scheduler.isCoordinatorStalled(startNanos, stallTimeout.getDelay());
     }
 
+    /** The preferred ID shares brokers with the offsets partition, so it stays slow for as long as that does. */
+    void recordCommitLatency(long latencyNanos) {
+        if (scheduler.isSlow(latencyNanos, MIN_STALL_TIMEOUT)) {
+            slowIds.replaceAll((index, endNanos) -> session.getNanoTime() + AVOIDANCE_NANOS);
+        }
+    }
+
     void recordTransaction(long openNanos, boolean completed) {
         transactionTimeout.recordTransaction(openNanos);
         if (stall != null && completed) {
-            // The coordinator was only slow. An expired exclusion lets the next tick select its ID again.
+            // The coordinator was only slow. An expired exclusion lets the next tick select its ID again if none is
+            // better.
+            current = stall.producer;
             stalledIds.put(stall.producer.getIdIndex(), session.getNanoTime() - EXCLUSION_NANOS - 1);
         }
         stall = null;
@@ -187,6 +205,7 @@ public final class ProducerPool {
     /** Lets the next tick select an ID on other brokers. The timeout doubles until a transaction completes. */
     private void excludeProducer(ShardProducer stalled) {
         stalledIds.put(stalled.getIdIndex(), session.getNanoTime());
+        slowIds.put(stalled.getIdIndex(), session.getNanoTime() + AVOIDANCE_NANOS);
         current = stalled.equals(current) ? null : current;
         if (++stallCount >= STALL_COUNT_FOR_BACKOFF) {
             stallTimeout.nextDelay();
@@ -214,6 +233,9 @@ public final class ProducerPool {
         List<Integer> suspectedCoordinators = stalledIds.keySet().stream()
                 .flatMap(index -> getBrokers(index).stream().limit(1))
                 .toList();
+        List<Integer> slowBrokers = slowIds.keySet().stream()
+                .flatMap(index -> getBrokers(index).stream())
+                .toList();
         List<Integer> offsetsBrokers =
                 replicas.getOffsetsReplicas(session.getShard().index()).assigned();
         return getProducer(IntStream.range(0, ID_COUNT)
@@ -223,6 +245,10 @@ public final class ProducerPool {
                         .thenComparing(
                                 index -> getBrokers(index).stream().limit(1).anyMatch(suspectedCoordinators::contains))
                         .thenComparingLong(index -> suspectedBrokers.stream()
+                                .filter(getBrokers(index)::contains)
+                                .count())
+                        // Three of a transaction's six sequential writes are the coordinator's.
+                        .thenComparingLong(index -> slowBrokers.stream()
                                 .filter(getBrokers(index)::contains)
                                 .count())
                         // Each further broker is one whose failure can leave a transaction of this shard open.

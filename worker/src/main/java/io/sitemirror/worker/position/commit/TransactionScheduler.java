@@ -28,10 +28,10 @@ public final class TransactionScheduler {
     private static final long MAX_PERMIT_WAIT_NANOS = Duration.ofMillis(300).toNanos();
 
     /**
-     * Six requests for each connection keep a broker busy while the next transaction begins. Further ones would wait in an
+     * Two requests for each connection keep a broker busy while the next transaction begins. Further ones would wait in an
      * open transaction, where their offsets age, block consumers and miss the send timeout.
      */
-    private static final int MAX_REQUEST_COUNT_PER_BROKER = 6 * ConnectionRange.GROUP_WRITE.getCount(true);
+    private static final int MAX_REQUEST_COUNT_PER_BROKER = 2 * ConnectionRange.GROUP_WRITE.getCount(true);
 
     private static final Duration MIN_PERMIT_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration QUEUE_DELAY_PER_TRANSACTION = Duration.ofMillis(150);
@@ -133,7 +133,12 @@ public final class TransactionScheduler {
     /** Returns whether no step up to {@code startNanos} has completed for {@code minTimeout}, and far longer than usual. */
     boolean isStalled(long startNanos, Duration minTimeout) {
         long stalledNanos = Math.min(progress.getStalledNanos(startNanos), clock.getNanoTime() - resumeNanos);
-        return stalledNanos >= minTimeout.toNanos() && stalledNanos >= LATENCY_FACTOR * getMedianLatencyNanos();
+        return isSlow(stalledNanos, minTimeout);
+    }
+
+    /** Returns whether {@code durationNanos} is at least {@code minDuration}, and far longer than a usual step. */
+    boolean isSlow(long durationNanos, Duration minDuration) {
+        return durationNanos >= minDuration.toNanos() && durationNanos >= LATENCY_FACTOR * getMedianLatencyNanos();
     }
 
     /**

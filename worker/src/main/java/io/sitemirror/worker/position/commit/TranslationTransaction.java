@@ -39,6 +39,9 @@ final class TranslationTransaction {
 
     private static final long PROBE_DELAY_NANOS = Duration.ofMillis(250).toNanos();
 
+    /** A slower commit has waited for a failover or in a queue, and says nothing about the marker. */
+    private static final long MAX_MARKER_NANOS = Duration.ofSeconds(3).toNanos();
+
     private sealed interface Step {}
 
     /** Waits for AddOffsetsToTxn. */
@@ -73,6 +76,7 @@ final class TranslationTransaction {
 
     private Step step;
     private long beginDurationNanos;
+    private long commitLatencyNanos;
     private long openNanos = -1;
     private boolean complete;
     private @Nullable KafkaException failure;
@@ -208,7 +212,12 @@ final class TranslationTransaction {
         if (step instanceof Sending sending && sending.probing()) {
             return sending.startNanos();
         }
-        return step instanceof Ending ending ? ending.startNanos() : null;
+        if (step instanceof Ending ending) {
+            // The marker is a write to the offsets partition, and takes as long with any ID.
+            return ending.startNanos()
+                    + (ending.responseReceived() ? Math.min(2 * commitLatencyNanos, MAX_MARKER_NANOS) : 0);
+        }
+        return null;
     }
 
     /** The group coordinator appends the first commit only after the transaction coordinator has verified it. */
@@ -238,9 +247,11 @@ final class TranslationTransaction {
     }
 
     private void applyResults(List<Map<TopicPartition, KafkaException>> rejectionsByRequest) {
-        if (!(step instanceof Sending)) {
+        if (!(step instanceof Sending sending)) {
             return;
         }
+        commitLatencyNanos = sending.pipeline().getLatencyNanos();
+        context.producers().recordCommitLatency(commitLatencyNanos);
         context.scheduler().setRequestCount(session.getShard(), 0);
         requests.applyResults(rejectionsByRequest, acceptedWrites::add, context.planner()::rejectWrite);
         List<ShardPosition> unsentPositions = requests.getUnsentPositions();
