@@ -28,8 +28,14 @@ final class DemandEstimator {
     /** For this many samples, TCP's slow start or the first fetches may keep a backlog from using its share. */
     private static final int RAMP_UP_SAMPLE_COUNT = 30;
 
-    /** A shorter interruption, such as a pause, ends before another worker could use the share. */
-    private static final int INTERRUPTION_SAMPLE_COUNT = 8;
+    /** A shorter interruption, such as a wait for credit, does not limit the share. */
+    private static final int INTERRUPTION_SAMPLE_COUNT = 20;
+
+    /**
+     * A limit follows the peak of the used rate. A worker with frequent interruptions uses only a part of any share, so a limit
+     * that followed the average would lower the share again and again.
+     */
+    private static final double PEAK_DECAY_SECONDS = 2.0;
 
     private static final double MIN_SATURATION_SECONDS = 0.14;
 
@@ -44,6 +50,7 @@ final class DemandEstimator {
     private double longArrivalRate;
     private double shortArrivalRate;
     private double usedRate;
+    private double peakRate;
     private int unlimitedSampleCount = RAMP_UP_SAMPLE_COUNT;
     private double saturatedSeconds;
 
@@ -58,6 +65,7 @@ final class DemandEstimator {
         long usedBytes = Math.max(0, usage.usedBytes() - previousUsage.usedBytes());
         long unusedBytes = usage.unusedBytes() - previousUsage.unusedBytes();
         usedRate = updateAverage(usedRate, usedBytes / seconds, seconds / SHORT_AVERAGING_SECONDS);
+        peakRate = Math.max(usedRate, peakRate * Math.exp(-seconds / PEAK_DECAY_SECONDS));
         if (Math.max(usage.backlogBytes(), previousUsage.backlogBytes())
                 < LARGE_BACKLOG_SECONDS * Math.max(usedRate, totalRate / 10.0)) {
             addArrivals(usedBytes + usage.backlogBytes() - previousUsage.backlogBytes(), seconds);
@@ -98,7 +106,7 @@ final class DemandEstimator {
     private long getMaxRate(long totalRate) {
         return unlimitedSampleCount > 0
                 ? totalRate
-                : Math.min(totalRate, (long) (usedRate * (MIN_GROWTH_FACTOR + GROWTH_PER_SECOND * saturatedSeconds)));
+                : Math.min(totalRate, (long) (peakRate * (MIN_GROWTH_FACTOR + GROWTH_PER_SECOND * saturatedSeconds)));
     }
 
     private static double updateAverage(double average, double sample, double weight) {

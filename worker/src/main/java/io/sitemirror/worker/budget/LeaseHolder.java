@@ -11,7 +11,6 @@ import io.sitemirror.worker.link.Service;
 import io.sitemirror.worker.link.Transport;
 import io.sitemirror.worker.link.pacing.BudgetSplit;
 import io.sitemirror.worker.link.pacing.LinkPacers;
-import io.sitemirror.worker.link.pacing.Pacer;
 import io.sitemirror.worker.proto.LeaseGrant;
 import io.sitemirror.worker.proto.LeaseRequest;
 import io.sitemirror.worker.runtime.Cancellable;
@@ -145,10 +144,10 @@ final class LeaseHolder implements ConnectionHandler {
         if (grant.getDurationNanos() > 0 && (grant.hasRate() || scheduler.getNanoTime() < expiryNanos)) {
             rate = Math.min(grant.hasRate() ? grant.getRate() : rate, maxRate);
             leaseStartNanos = grant.getRequestTimeNanos();
-            extendLease(leaseStartNanos + grant.getDurationNanos());
-        }
-        if (rate < previousRate) {
-            releaseRate(previousRate);
+            Duration holdTime = extendLease(leaseStartNanos + grant.getDurationNanos());
+            if (rate < previousRate) {
+                releaseRate(previousRate, holdTime);
+            }
         }
         if (firstGrant) {
             sendRequest();
@@ -196,10 +195,10 @@ final class LeaseHolder implements ConnectionHandler {
     }
 
     /** Reports a decrease only after the released rate has repaid the pacer's overdraft. */
-    private void releaseRate(long previousRate) {
+    private void releaseRate(long previousRate, Duration holdTime) {
         unreleasedRate = Math.max(unreleasedRate, previousRate);
         releaseTimer.cancel();
-        releaseTimer = scheduler.schedule(Pacer.MAX_OVERDRAFT, () -> {
+        releaseTimer = scheduler.schedule(holdTime, () -> {
             boolean significant = rate < unreleasedRate * SIGNIFICANT_DECREASE;
             unreleasedRate = 0;
             if (significant) {
@@ -221,9 +220,9 @@ final class LeaseHolder implements ConnectionHandler {
         });
     }
 
-    private void extendLease(long newExpiryNanos) {
+    private Duration extendLease(long newExpiryNanos) {
         expiryNanos = Math.max(expiryNanos, newExpiryNanos);
-        pacers.getPacer(request.getLink()).setLease(rate, expiryNanos);
+        return pacers.getPacer(request.getLink()).setLease(rate, expiryNanos);
     }
 
     private void sendRequest() {

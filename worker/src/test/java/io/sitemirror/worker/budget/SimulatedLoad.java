@@ -28,6 +28,8 @@ final class SimulatedLoad implements PacedFlow {
     private long blockedBytes;
     private long sentBytes;
     private long maxDelayNanos;
+    private long producedBytes = Long.MAX_VALUE;
+    private boolean stalled;
 
     SimulatedLoad(Scheduler scheduler, Pacer pacer, WireRecorder wire, Priority priority) {
         this.scheduler = scheduler;
@@ -64,6 +66,25 @@ final class SimulatedLoad implements PacedFlow {
         blockedBytes += byteCount;
     }
 
+    /** Stops or resumes sending, like a target that withholds credit. */
+    void setStalled(boolean newStalled) {
+        stalled = newStalled;
+        scheduler.execute(() -> pacer.requestTransmission(this));
+    }
+
+    /** Makes the backlog sendable at {@code bytesPerSecond} and up to 80 ms in advance, like a sender that lacks CPU time. */
+    void limitRate(long bytesPerSecond) {
+        producedBytes = sentBytes;
+        long[] previousNanos = {scheduler.getNanoTime()};
+        scheduler.scheduleRepeatedly(Duration.ofMillis(10), () -> {
+            producedBytes = Math.min(
+                    producedBytes + bytesPerSecond * (scheduler.getNanoTime() - previousNanos[0]) / 1_000_000_000,
+                    sentBytes + bytesPerSecond * 80 / 1_000);
+            previousNanos[0] = scheduler.getNanoTime();
+            pacer.requestTransmission(this);
+        });
+    }
+
     long getQueuedBytes() {
         return queuedBytes;
     }
@@ -82,7 +103,7 @@ final class SimulatedLoad implements PacedFlow {
 
     @Override
     public long getSendableBytes() {
-        return queuedBytes;
+        return stalled ? 0 : Math.min(queuedBytes, producedBytes - sentBytes);
     }
 
     @Override
@@ -92,7 +113,7 @@ final class SimulatedLoad implements PacedFlow {
 
     @Override
     public int transmit(int maxBytes) {
-        int size = (int) Math.min(maxBytes, queuedBytes);
+        int size = (int) Math.min(maxBytes, getSendableBytes());
         queuedBytes -= size;
         wire.recordBytes(WireSize.addHeaders(size));
         sentBytes += size;

@@ -15,8 +15,8 @@ public final class DeliveryWindow {
     /** A receiver sends a receipt once it has this many unconfirmed bytes. */
     public static final int RECEIPT_BYTES = 32 << 10;
 
-    /** The minimum time between two such receipts. */
-    public static final long RECEIPT_INTERVAL_NANOS = 12_000_000;
+    /** The minimum time between two such receipts. What a sender writes in this time looks like a queue, which its pacer must tolerate. */
+    public static final long RECEIPT_INTERVAL_NANOS = 8_000_000;
 
     /** A receiver also confirms this many bytes, but only within {@link #SLOW_RECEIPT_NANOS}. Small budgets need that. */
     public static final int SLOW_RECEIPT_BYTES = 4 << 10;
@@ -33,9 +33,10 @@ public final class DeliveryWindow {
     private static final long TARGET_DELAY_NANOS = 120_000_000;
     private static final long STALL_DELAY_NANOS = 200_000_000;
     private static final int LOSS_ROUND_TRIPS = 3;
-    private static final long JITTER_NANOS = 8_000_000;
+    private static final long JITTER_NANOS = 12_000_000;
     private static final long CONGESTION_PERSISTENCE_NANOS = 100_000_000;
     private static final long RECOVERY_NANOS = 2_000_000_000;
+    private static final long STANDING_PERIOD_NANOS = 1_000_000_000;
     private static final long MAX_BASE_INCREASE_NANOS = 400_000_000;
 
     /** If this much is in flight without exceeding the target, the base round trip is not a queue of minimum windows. */
@@ -58,6 +59,11 @@ public final class DeliveryWindow {
     private long lastRetransmissionNanos;
     private long pauseNanos;
     private long pauseEndNanos;
+    private long periodStartNanos;
+    private long periodMinRoundTripNanos;
+
+    /** The lowest round trip of the previous period, or 0. It includes a standing queue or a longer route. */
+    private long standingRoundTripNanos;
 
     /** @param yieldsToCongestion false for the control lane, which stops only for a stall */
     public DeliveryWindow(boolean yieldsToCongestion) {
@@ -86,7 +92,9 @@ public final class DeliveryWindow {
             newest = transmissions.removeFirst();
         }
         if (newest != null) {
-            updateWindow(Math.max(0, nowNanos - newest.timeNanos - holdNanos), newest, nowNanos);
+            long roundTripNanos = Math.max(0, nowNanos - newest.timeNanos - holdNanos);
+            updateWindow(roundTripNanos, newest, nowNanos);
+            updateStandingRoundTrip(roundTripNanos, nowNanos);
         }
     }
 
@@ -120,10 +128,16 @@ public final class DeliveryWindow {
                 : availableBytes;
     }
 
-    /** Returns the bytes that may be waiting in a queue of the path, or 0 if receipts arrive on time. */
+    /**
+     * Returns the bytes that may be waiting in a queue of the path, or 0 if receipts arrive on time. A constant delay counts only
+     * once it falls, because its content otherwise follows the sender's own rate.
+     */
     public long getDelayedBytes(long nowNanos) {
-        long unconfirmedBytes = getUnconfirmedBytesBefore(getDueNanos(nowNanos));
-        return unconfirmedBytes >= 2 * RECEIPT_BYTES || isReceiptOverdue(JITTER_NANOS, nowNanos) ? unconfirmedBytes : 0;
+        long standingNanos = Math.max(0, standingRoundTripNanos - baseRoundTripNanos);
+        long unconfirmedBytes = getUnconfirmedBytesBefore(getDueNanos(nowNanos) - standingNanos);
+        boolean delayed =
+                unconfirmedBytes >= 2 * RECEIPT_BYTES || isReceiptOverdue(JITTER_NANOS + standingNanos, nowNanos);
+        return delayed ? unconfirmedBytes : 0;
     }
 
     /** Returns the send time up to which bytes would be confirmed by now on a path without a queue. */
@@ -151,6 +165,20 @@ public final class DeliveryWindow {
             endOffset = transmission.endOffset;
         }
         return endOffset - deliveredOffset;
+    }
+
+    private void updateStandingRoundTrip(long roundTripNanos, long nowNanos) {
+        if (nowNanos - periodStartNanos >= STANDING_PERIOD_NANOS) {
+            periodStartNanos = nowNanos;
+            standingRoundTripNanos = periodMinRoundTripNanos;
+            periodMinRoundTripNanos = roundTripNanos;
+        }
+        periodMinRoundTripNanos = Math.min(periodMinRoundTripNanos, roundTripNanos);
+        if (aboveTarget || roundTripNanos < standingRoundTripNanos - RECEIPT_INTERVAL_NANOS) {
+            // The queue is this sender's own, or it drains.
+            standingRoundTripNanos = 0;
+            periodMinRoundTripNanos = 0;
+        }
     }
 
     private void updateWindow(long roundTripNanos, Transmission sample, long nowNanos) {

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Divides one worker's {@link Allowance} for one link among its connections, in the order of a {@link FlowQueue}.
  *
- * <p>Bytes that wait in a socket or a network queue reach the wire together with later ones. When such a queue has
- * drained, the pacer therefore charges its content a second time, within the same second.
+ * <p>Bytes that wait in a socket or a network queue reach the wire together with later ones. Until a second after such a
+ * queue has drained, the pacer therefore leaves room for its content in each second.
  */
 public final class Pacer {
     /**
@@ -22,16 +22,12 @@ public final class Pacer {
      */
     public record Usage(long usedBytes, long unusedBytes, long backlogBytes) {}
 
-    /** How far a pacer may run ahead of its lease. */
-    public static final Duration MAX_OVERDRAFT = Duration.ofMillis(10);
-
     private static final int MIN_WRITE_SIZE = 256;
     private static final int MIN_QUANTUM = 11 * WireSize.PACKET_SIZE;
     private static final int MAX_QUANTUM = 256 << 10;
     private static final long MIN_WAIT_NANOS = 1_000_000;
     private static final long MAX_WAIT_NANOS = 25_000_000;
     private static final long SAMPLE_INTERVAL_NANOS = 5_000_000;
-    private static final long COMPENSATION_INTERVAL_NANOS = 400_000_000;
 
     /** The first flights of handshakes that are sent concurrently take about this long. */
     private static final double FIRST_FLIGHT_SECONDS = 0.1;
@@ -41,20 +37,18 @@ public final class Pacer {
     private final Scheduler scheduler;
     private final Allowance allowance;
     private final PauseDetector pauseDetector;
+    private final QueuePeak queuePeak;
     private final SlidingWindowCounter recentProbeBytes;
     private Cancellable retryTimer = () -> {};
     private boolean transmitting;
     private long reserveRate;
 
     private long lastSampleNanos;
-    private long lastCompensationNanos;
-    private long peakDelayedBytes;
-    private long minDelayedBytes;
 
     Pacer(Scheduler scheduler) {
         this.scheduler = scheduler;
         lastSampleNanos = scheduler.getNanoTime();
-        lastCompensationNanos = lastSampleNanos;
+        queuePeak = new QueuePeak(lastSampleNanos);
         allowance = new Allowance(lastSampleNanos);
         pauseDetector = new PauseDetector(scheduler);
         recentProbeBytes = new SlidingWindowCounter(lastSampleNanos);
@@ -100,7 +94,7 @@ public final class Pacer {
 
     /** Withdraws {@code byteCount} that a flow had reported as delayed, but that had left the path. */
     public void discountDelayedBytes(long byteCount) {
-        peakDelayedBytes -= byteCount;
+        queuePeak.discountBytes(byteCount);
     }
 
     /** Returns whether charged bytes outrun the lease, so that the traffic that causes them has to stop. */
@@ -108,10 +102,15 @@ public final class Pacer {
         return getAllowance().isDebtOverLimit();
     }
 
-    /** Replaces the lease. {@code expiryNanos} is on the scheduler's clock. */
-    public void setLease(long bytesPerSecond, long expiryNanos) {
-        getAllowance().setLease(bytesPerSecond, expiryNanos);
+    /**
+     * Replaces the lease. {@code expiryNanos} is on the scheduler's clock.
+     *
+     * @return the time for which a higher former rate still repays an overdraft, and must not be released
+     */
+    public Duration setLease(long bytesPerSecond, long expiryNanos) {
+        long holdNanos = getAllowance().setLease(bytesPerSecond, expiryNanos);
         serveFlows();
+        return Duration.ofNanos(holdNanos);
     }
 
     /** Returns the leased rate in bytes per second, which is 0 after the lease has expired. */
@@ -195,22 +194,12 @@ public final class Pacer {
         for (PacedFlow flow : flows) {
             delayedBytes += flow.sampleDelayedBytes();
         }
-        peakDelayedBytes = Math.max(peakDelayedBytes, delayedBytes);
-        minDelayedBytes = Math.min(minDelayedBytes, delayedBytes);
-        if (nowNanos - lastCompensationNanos >= COMPENSATION_INTERVAL_NANOS) {
-            // A saturated bucket is empty, which leaves the margin of the budget to a short queue.
-            long toleratedBytes = getAllowance().getBucketSize() * 7 / 4;
-            if (peakDelayedBytes - minDelayedBytes > toleratedBytes) {
-                // The charge rises from nothing at the tolerated size to the whole queue at twice that size.
-                long drainedBytes = peakDelayedBytes - delayedBytes;
-                allowance.consume(
-                        Math.min(drainedBytes, 2 * (peakDelayedBytes - minDelayedBytes - toleratedBytes)),
-                        Priority.DATA);
-            }
-            lastCompensationNanos = nowNanos;
-            peakDelayedBytes = delayedBytes;
-            minDelayedBytes = delayedBytes;
-        }
+        queuePeak.addSample(delayedBytes, nowNanos);
+        // A saturated bucket is empty, which leaves the margin of the budget to a short queue. The room rises from
+        // nothing at the tolerated size to the whole queue at twice that size.
+        long toleratedBytes = getAllowance().getBucketSize() * 7 / 4;
+        long peakBytes = queuePeak.getPeakBytes();
+        allowance.setDelayedBytes(clamp(2 * (peakBytes - toleratedBytes), 0, peakBytes));
     }
 
     private static long clamp(long value, long min, long max) {

@@ -11,9 +11,11 @@ import java.net.ProtocolException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Backlogged connections that share a pacer and an unbounded FIFO queue, measured where they leave that queue. */
@@ -87,6 +89,36 @@ class CongestedPathTest {
         simulation.advanceTime(ofSeconds(15));
 
         assertThat(wire.getRecentRate(ofSeconds(2))).isGreaterThan(0.97 * BUDGET);
+        assertThat(wire.getPeakRate()).isLessThanOrEqualTo(BUDGET);
+    }
+
+    /** The path stalls about five times per second, as a software router on a busy machine does. */
+    @ParameterizedTest
+    @CsvSource({"25, 0.94", "50, 0.91"})
+    void keepsMostOfTheRateThroughFrequentStalls(int stallMillis, double minUtilization) {
+        for (int round = 0; round < 100; round++) {
+            capacity = 0;
+            simulation.advanceTime(ofMillis(stallMillis));
+            capacity = LINE_RATE;
+            simulation.advanceTime(ofMillis(187));
+        }
+
+        assertThat(wire.getRecentRate(ofSeconds(15))).isGreaterThan(minUtilization * BUDGET);
+        assertThat(wire.getPeakRate()).isLessThanOrEqualTo(BUDGET);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {90, 180})
+    void staysWithinTheBudgetAtRandomCapacities(int roundTripMillis) {
+        roundTrip = ofMillis(roundTripMillis);
+        Random random = new Random(1);
+        for (int step = 0; step < 400; step++) {
+            capacity = random.nextInt(3) == 0 ? 0 : random.nextLong(BUDGET);
+            simulation.advanceTime(ofMillis(random.nextInt(random.nextBoolean() && capacity > 0 ? 4_000 : 100)));
+            capacity = LINE_RATE;
+            simulation.advanceTime(ofMillis(random.nextInt(2_000)));
+        }
+
         assertThat(wire.getPeakRate()).isLessThanOrEqualTo(BUDGET);
     }
 
