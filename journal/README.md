@@ -6,6 +6,7 @@ Each file records one design decision: the problem, every option with its number
 
 - [Targets and results](targets.md)
 - [Where the main job's time goes](time-breakdown.md)
+- [All dimensions at once](load-multiples.md)
 - [Measurements that the documents had up to 5029e5a0](earlier-measurements.md)
 - [The baseline](baseline.md)
 - [Performance up to the first release](first-release-performance.md)

@@ -29,6 +29,12 @@ final class StartHostCommand implements Runnable {
     private Replicator replicator = Replicator.NONE;
 
     @Option(
+            names = "--broker-version",
+            paramLabel = "VERSION",
+            description = "The Kafka version (default: " + TestbedOptions.CURRENT_BROKER_VERSION + ").")
+    private String brokerVersion = TestbedOptions.CURRENT_BROKER_VERSION;
+
+    @Option(
             names = "--broker-property",
             paramLabel = "NAME=VALUE",
             description = "Override a broker or controller property.")
@@ -60,6 +66,7 @@ final class StartHostCommand implements Runnable {
         TestbedOptions.Builder builder = TestbedOptions.builder(parent.getDirectory())
                 .jvmProfile(JvmProfile.BENCHMARK)
                 .replicator(replicator)
+                .brokerVersion(node.site(), brokerVersion)
                 .brokerCount(Math.min(
                         MAX_REPLICATION_FACTOR,
                         inventory.listAddresses(node.site(), Role.BROKER).size()));
