@@ -126,6 +126,31 @@ final class SinkSimulation {
         assertNoProblemRemains();
     }
 
+    /** Adds markers that arrive seconds late and in any order, also after the claims that they caused, and origin compaction. */
+    void runWithSlowMarkers() {
+        SimulatedTransactionCoordinator coordinator = fixture.cluster.getCoordinator();
+        oldTimestampProbability = chooseFrom(List.of(0.0, 0.0, 0.02));
+        double delayProbability = chooseFrom(List.of(0.2, 0.6));
+        // No marker may outlast the 6 s of a power loss.
+        coordinator.setMarkerDelay((transactionalId, partition) ->
+                Duration.ofMillis(random.nextDouble() < delayProbability ? random.nextInt(5_500) : 0));
+        fixture.origin.setCompactionAfterDelivery(random::nextBoolean);
+        maxViewDelayMs = 20_000;
+        maxPauseMs = 10_000;
+        stepCount = 30;
+        additionalFault = () -> {
+            for (int burst = random.nextInt(8); burst > 0; burst--) {
+                appendRecords();
+                fixture.advanceMillis(random.nextInt(1_000));
+            }
+        };
+        runFaults();
+        coordinator.setMarkerDelay((transactionalId, partition) -> Duration.ZERO);
+        endFaults();
+        assertNoRecordIsMissing();
+        assertNoProblemRemains();
+    }
+
     private void assertCopiesComplete() {
         assertNoRecordIsMissing();
         fixture.assertCopiesComplete();

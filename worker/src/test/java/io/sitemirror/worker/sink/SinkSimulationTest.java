@@ -23,6 +23,11 @@ class SinkSimulationTest {
     }
 
     @Test
+    void copiesEveryRecordOnceAndInOrderDespiteSlowMarkers() {
+        Seeds.runAll(seed -> new SinkSimulation(seed, fixture -> {}).runWithSlowMarkers());
+    }
+
+    @Test
     void copiesEveryRecordOnceAndInOrderDespiteExpiredIdsAndForeignRecords() {
         Seeds.runAll(seed -> new SinkSimulation(seed, fixture -> {}).runWithExpiringIds());
     }

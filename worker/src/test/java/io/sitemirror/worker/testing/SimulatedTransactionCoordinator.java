@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -44,6 +45,7 @@ public final class SimulatedTransactionCoordinator {
 
     private double markerLossProbability;
     private BiPredicate<String, TopicPartition> dropsMarker = (transactionalId, partition) -> false;
+    private BiFunction<String, TopicPartition, Duration> markerDelay = (transactionalId, partition) -> Duration.ZERO;
     private @Nullable CompletableFuture<Void> nextEndDelivery;
 
     SimulatedTransactionCoordinator(SimulatedCluster cluster) {
@@ -87,6 +89,11 @@ public final class SimulatedTransactionCoordinator {
      */
     public void setMarkerDropFilter(BiPredicate<String, TopicPartition> filter) {
         dropsMarker = filter;
+    }
+
+    /** Sets, by transactional ID and partition, how long a marker waits in the coordinator's queue for a slow broker. */
+    public void setMarkerDelay(BiFunction<String, TopicPartition, Duration> delay) {
+        markerDelay = delay;
     }
 
     /** Sends the dropped markers again, as a coordinator does when it loads its transactions. */
@@ -179,7 +186,7 @@ public final class SimulatedTransactionCoordinator {
             lastResult = commit;
             updateNanos = cluster.getSimulation().getNanoTime();
             pendingMarkerCount = partitions.size();
-            partitions.forEach(partition -> sendMarker(partition, producer, commit));
+            partitions.forEach(partition -> queueMarker(partition, producer, commit));
             partitions = new LinkedHashSet<>();
             return commit;
         }
@@ -214,6 +221,15 @@ public final class SimulatedTransactionCoordinator {
         private void bumpEpoch() {
             producer = new ProducerIdentity(
                     producer.transactionalId(), producer.producerId(), (short) (producer.epoch() + 1));
+        }
+
+        private void queueMarker(TopicPartition partition, ProducerIdentity identity, boolean commit) {
+            Duration delay = markerDelay.apply(identity.transactionalId(), partition);
+            if (delay.isZero()) {
+                sendMarker(partition, identity, commit);
+            } else {
+                cluster.getSimulation().schedule(delay, () -> sendMarker(partition, identity, commit));
+            }
         }
 
         private void sendMarker(TopicPartition partition, ProducerIdentity identity, boolean commit) {

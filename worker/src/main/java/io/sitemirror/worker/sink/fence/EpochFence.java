@@ -1,20 +1,28 @@
 package io.sitemirror.worker.sink.fence;
 
+import static java.util.Objects.requireNonNull;
+
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.fetch.ProducerState;
 import io.sitemirror.worker.runtime.Cancellable;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /** Fences one partition with the session's own primary epoch. */
 final class EpochFence implements Cancellable {
     private final FenceScope scope;
     private final MarkerWriter writer;
     private final Function<FencePlan, FenceScan> scanFactory;
+    private final @Nullable Runnable onMarked;
     private Cancellable operation;
     private boolean cancelled;
 
-    EpochFence(FenceScope scope, Function<FencePlan, FenceScan> scanFactory) {
+    /** {@code onMarked} runs instead of a scan if the epoch is used, and this session's earlier marker can be the cause. */
+    EpochFence(FenceScope scope, Function<FencePlan, FenceScan> scanFactory, @Nullable Runnable onMarked) {
+        this.onMarked = onMarked;
         this.scope = scope;
         this.scanFactory = scanFactory;
         writer = scope.session().getPrimaryWriter();
@@ -37,11 +45,19 @@ final class EpochFence implements Cancellable {
 
     private void startScanIfEpochIsUnused(Map<Long, ProducerState> states, long endOffset) {
         ProducerIdentity primary = writer.getIdentity();
-        if (ProducerState.isEpochUsed(states, primary)) {
-            scope.restartProducerSession("already has producer epoch " + primary.epoch() + " or a later one");
-        } else {
+        TopicPartition partition = scope.appender().getPartition().topicPartition();
+        Set<TopicPartition> markedPartitions = scope.session().getMarkedPartitions();
+        if (!ProducerState.isEpochUsed(states, primary)) {
+            markedPartitions.add(partition);
             operation =
                     scanFactory.apply(new FencePlan(writer, primary, 0, primary.epoch() - 1, endOffset, states, null));
+        } else if (onMarked != null
+                && markedPartitions.contains(partition)
+                && requireNonNull(states.get(primary.producerId())).epoch() == primary.epoch()
+                && !writer.isExhausted()) {
+            onMarked.run();
+        } else {
+            scope.restartProducerSession("already has producer epoch " + primary.epoch() + " or a later one");
         }
     }
 }

@@ -6,6 +6,7 @@ import io.sitemirror.worker.kafka.produce.ProduceClient;
 import io.sitemirror.worker.offsetsync.SyncRecorder;
 import io.sitemirror.worker.runtime.Scheduler;
 import io.sitemirror.worker.status.IncidentLedger;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -21,6 +22,9 @@ public final class FenceContext {
     /** An older claim ID may be stalled or expired. */
     private static final Duration CLAIM_ID_REUSE_TIME = Duration.ofSeconds(2);
 
+    /** An older claim's late marker only costs a producer epoch. */
+    private static final int MAX_REMEMBERED_CLAIM_COUNT = 1_000;
+
     final Scheduler scheduler;
     final ProduceClient producer;
     final TransactionClient transactions;
@@ -30,6 +34,7 @@ public final class FenceContext {
     final TransactionLimiter limiter;
 
     private final Set<TopicPartition> claimedPartitions = new HashSet<>();
+    private final LongLinkedOpenHashSet claimProducerIds = new LongLinkedOpenHashSet();
     private @Nullable MarkerWriter claimWriter;
     private Set<ProducerSession> claimSessions = Set.of();
     private long claimWriterNanos;
@@ -72,6 +77,18 @@ public final class FenceContext {
     /** Notes that the coordinator has expired a transactional ID within {@code idleNanos}. */
     void recordExpiredId(long idleNanos) {
         idRenewalIntervalNanos = Math.min(idRenewalIntervalNanos, idleNanos / RENEWALS_PER_EXPIRATION);
+    }
+
+    void recordClaimProducerId(long producerId) {
+        claimProducerIds.add(producerId);
+        if (claimProducerIds.size() > MAX_REMEMBERED_CLAIM_COUNT) {
+            claimProducerIds.removeFirstLong();
+        }
+    }
+
+    /** Returns whether a session of this worker has requested claim markers with {@code producerId}. */
+    boolean isOwnClaimProducerId(long producerId) {
+        return claimProducerIds.contains(producerId);
     }
 
     /** Returns a writer of claim markers that {@code partition} has not used. Partitions of all shards share it. */

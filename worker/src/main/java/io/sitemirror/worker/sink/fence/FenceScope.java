@@ -31,6 +31,11 @@ public record FenceScope(
         session.restartProducerSession(appender.getPartition().topicPartition() + " " + event);
     }
 
+    /** Makes the partition's {@link PartitionTakeover} obsolete, so that another one follows in the same session. */
+    void repeatTakeover() {
+        session.getObsoleteTakeovers().add(appender.getPartition().topicPartition());
+    }
+
     LogReader getReader() {
         return new GuardedLogReader(context().reader, boundary);
     }

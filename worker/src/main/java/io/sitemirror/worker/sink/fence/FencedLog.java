@@ -104,6 +104,10 @@ public final class FencedLog implements AppendListener {
     private int appendLeaderEpoch;
     private boolean verificationRequired;
     private boolean sequenceShared;
+
+    /** Whether the claim found no producer state, so that {@code nextSequence} is valid only until a marker creates one. */
+    private boolean sequenceArbitrary;
+
     private boolean unreadEntriesRemoved;
     private long operationStartNanos;
     private long renewalNanos;
@@ -142,6 +146,7 @@ public final class FencedLog implements AppendListener {
         nextSequence = fence.nextSequence();
         claimed = fence.plan().claim() != null;
         sequenceShared = claimed;
+        sequenceArbitrary = fence.plan().nextSequence() == FencePlan.NO_SEQUENCE && producer.equals(primary);
         if (claimed) {
             fenceWriters.remove(fence.plan().markerWriter());
         }
@@ -205,7 +210,7 @@ public final class FencedLog implements AppendListener {
         } else if (markerRequired) {
             switchToBackfillId();
         } else {
-            if (nextSequence == 0 || sequenceShared) {
+            if ((nextSequence == 0 || sequenceShared) && !scope.session().hasLaterEpochThan(producer)) {
                 scope.session().markWritten(scope.appender().getPartition().topicPartition());
             }
             operationStartNanos = nowNanos;
@@ -283,6 +288,18 @@ public final class FencedLog implements AppendListener {
             pendingRecords = null;
         }
         if (error instanceof InvalidProducerEpochException
+                && claimed
+                && scope.session().hasLaterEpochThan(producer)) {
+            scope.repeatTakeover();
+        } else if (error instanceof OutOfOrderSequenceException
+                && !outcomeUnknown
+                && sequenceShared
+                && sequenceArbitrary) {
+            // Only an entry after the claim can have created the state, and it may not be replicated yet.
+            verificationRequired = true;
+            listener.onFailure(new OffsetNotAvailableException(
+                    "The first batch after a claim waits until a later entry of its producer is readable."));
+        } else if (error instanceof InvalidProducerEpochException
                 || error instanceof OutOfOrderSequenceException
                 || (outcomeUnknown && !(error instanceof RetriableException))) {
             scope.restartProducerSession("rejected a batch: " + error.getMessage());
@@ -433,6 +450,10 @@ public final class FencedLog implements AppendListener {
             completeBatch(acknowledgedOffset);
         }
         if (pendingBatch == null) {
+            if (sequenceShared && sequenceArbitrary && result.producerMarked()) {
+                sequenceArbitrary = false;
+                nextSequence = 0;
+            }
             end = result.end();
             listener.onIdle(end.offset(), end.leaderEpoch());
         } else if (needsVerification()) {

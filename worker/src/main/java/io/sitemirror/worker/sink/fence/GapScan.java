@@ -23,6 +23,7 @@ final class GapScan extends LogScan {
      * @param foreignOffset last offset that another application wrote
      * @param zombieOffset last offset that an earlier session wrote despite the fence
      * @param entriesRemoved whether retention or compaction removed an unread entry, which may have been a claim marker
+     * @param producerMarked whether the writer's producer ID and epoch have a marker there
      */
     record Result(
             LogPosition end,
@@ -30,7 +31,8 @@ final class GapScan extends LogScan {
             long pendingOffset,
             long foreignOffset,
             long zombieOffset,
-            boolean entriesRemoved) {}
+            boolean entriesRemoved,
+            boolean producerMarked) {}
 
     /**
      * What the writer knows.
@@ -60,6 +62,7 @@ final class GapScan extends LogScan {
     private boolean knownEndConfirmed;
     private boolean highWatermarkAwaited;
     private boolean entriesRemoved;
+    private boolean producerMarked;
     private long nextOffset;
     private long pendingOffset = -1;
     private long foreignOffset = -1;
@@ -110,6 +113,7 @@ final class GapScan extends LogScan {
             zombieOffset = batch.lastOffset();
         } else if (batch.isMarker()) {
             markerProducerIds.add(batch.producerId());
+            producerMarked |= batch.isWrittenBy(writer.producer());
         } else if (batch.kind() == LogBatch.Kind.NON_TRANSACTIONAL && markerProducerIds.contains(batch.producerId())) {
             abort("has a successor's batch with the new producer ID " + batch.producerId());
         } else {
@@ -135,7 +139,8 @@ final class GapScan extends LogScan {
                     pendingOffset,
                     foreignOffset,
                     zombieOffset,
-                    entriesRemoved || chunk.nextPosition().offset() > nextOffset));
+                    entriesRemoved || chunk.nextPosition().offset() > nextOffset,
+                    producerMarked));
         }
     }
 

@@ -48,7 +48,13 @@ abstract class LogScan implements LogListener, Cancellable {
     @Override
     public final void onChunk(LogChunk chunk) {
         for (LogBatch batch : chunk.batches()) {
-            if (batch.fencesProducer(primary)) {
+            if (batch.fencesProducer(primary)
+                    && batch.isMarker()
+                    && scope.session().getPrimaryWriter().hasWritten(batch)) {
+                // The claim was made because this marker was late.
+                cancel();
+                scope.repeatTakeover();
+            } else if (batch.fencesProducer(primary)) {
                 abort("was fenced by producer epoch " + batch.producerEpoch());
             } else {
                 if (batch.isMarker()) {
@@ -89,10 +95,15 @@ abstract class LogScan implements LogListener, Cancellable {
         return atLogEnd;
     }
 
+    /**
+     * A claim of this worker's former session counts as its own. That session ended before this one looked at the log, so it
+     * never reads a marker that arrives later, and writes no batch after it.
+     */
     final boolean isOtherOwnersClaim(LogBatch batch) {
         return PartitionClaim.isClaimMarker(batch)
                 && !transactionalProducerIds.contains(batch.producerId())
-                && !scope.session().hasProducerId(batch.producerId());
+                && !scope.session().hasProducerId(batch.producerId())
+                && !scope.context().isOwnClaimProducerId(batch.producerId());
     }
 
     /** Cancels this scan and ends the session. */

@@ -211,6 +211,7 @@ final class PartitionClaim implements Cancellable {
                 scheduleAttempt();
                 return;
             }
+            scope.context().recordClaimProducerId(claimWriter.getIdentity().producerId());
             ProducerState state = states.get(primary.producerId());
             short epoch = state == null ? primary.epoch() : state.epoch();
             scan = scanFactory.apply(new FencePlan(

@@ -63,6 +63,9 @@ public final class PartitionTakeover implements Cancellable {
         fenceLeaderEpoch = scope.appender().getLeaderEpoch();
         this.misplacedOffset = misplacedOffset;
         this.adoptedEndOffset = adoptedEndOffset;
+        scope.session()
+                .getObsoleteTakeovers()
+                .remove(scope.appender().getPartition().topicPartition());
         if (adoptedEndOffset > 0) {
             checkAdoptedEnd();
         } else {
@@ -82,6 +85,11 @@ public final class PartitionTakeover implements Cancellable {
 
     /** Returns whether another takeover must replace this one. */
     public boolean isObsolete() {
+        if (scope.session()
+                .getObsoleteTakeovers()
+                .contains(scope.appender().getPartition().topicPartition())) {
+            return true;
+        }
         if ((!started || (scanned && !recovered))
                 && fenceLeaderEpoch >= 0
                 && scope.appender().getLeaderEpoch() > fenceLeaderEpoch) {
@@ -174,7 +182,7 @@ public final class PartitionTakeover implements Cancellable {
         cancel();
         claims = false;
         claimsAsStalled = false;
-        operation = new EpochFence(scope, this::startScan);
+        operation = new EpochFence(scope, this::startScan, predecessorUnfenced ? null : this::startClaim);
     }
 
     private FenceScan startScan(FencePlan plan) {

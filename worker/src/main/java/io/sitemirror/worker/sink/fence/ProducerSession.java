@@ -24,6 +24,8 @@ public final class ProducerSession {
     private final Map<String, MarkerWriter> backfillWriters = new TreeMap<>();
     private final Set<MarkerWriter> claimWriters = new LinkedHashSet<>();
     private final Set<TopicPartition> writtenPartitions = new HashSet<>();
+    private final Set<TopicPartition> markedPartitions = new HashSet<>();
+    private final Set<TopicPartition> obsoleteTakeovers = new HashSet<>();
     private final FenceContext context;
     private final SinkShardId shard;
     private final TransactionMonitor monitor;
@@ -51,6 +53,7 @@ public final class ProducerSession {
         idRenewalNanos = context.scheduler.getNanoTime();
         primaryWriter = new MarkerWriter(
                 context, shard.getTransactionalId(), MarkerWriter.Role.PRIMARY, this::restartProducerSession);
+        primaryWriter.awaitIdentity(() -> closed, monitor::recordCompletion, error -> {});
     }
 
     FenceContext getContext() {
@@ -131,6 +134,22 @@ public final class ProducerSession {
     /** Notes that this session has consumed sequence numbers of {@code partition}, so it cannot fence it again. */
     void markWritten(TopicPartition partition) {
         writtenPartitions.add(partition);
+    }
+
+    /** Returns whether this session's own epoch has superseded {@code producer}, whose sequences it then cannot consume. */
+    boolean hasLaterEpochThan(ProducerIdentity producer) {
+        return primaryWriter.hasProducerId(producer.producerId())
+                && primaryWriter.getIdentity().epoch() > producer.epoch();
+    }
+
+    /** Returns the mutable set of the partitions for which an {@link EpochFence} has requested a marker. */
+    Set<TopicPartition> getMarkedPartitions() {
+        return markedPartitions;
+    }
+
+    /** Returns the mutable set of the partitions whose claim this session's own marker has fenced. */
+    Set<TopicPartition> getObsoleteTakeovers() {
+        return obsoleteTakeovers;
     }
 
     public boolean hasWritten(TopicPartition partition) {

@@ -30,10 +30,7 @@ public final class TransactionMonitor {
     /** Evaluates the last response, and requests the next. */
     public void pollCoordinator() {
         if (stalledTransaction != null && !stalledTransaction.equals(monitor.getTransaction())) {
-            stalledTransaction = null;
-            // Otherwise a cluster whose transactions all exceed the timeout would never finish a fence.
-            timeout.nextDelay();
-            LOG.info("Kafka has completed the transaction of {}.", monitor.getTransactionalId());
+            endStall();
         } else if (stalledTransaction == null
                 && monitor.getPreparedNanos() >= timeout.getDelay().toNanos()) {
             stalledTransaction = monitor.getTransaction();
@@ -44,10 +41,25 @@ public final class TransactionMonitor {
         monitor.pollCoordinator();
     }
 
+    /** Notes that the ID has a new epoch, which proves that the observed transaction has completed. */
+    void recordCompletion() {
+        monitor.reset();
+        if (stalledTransaction != null) {
+            endStall();
+        }
+    }
+
     /** Discards the observations, because the ID has no transaction in progress. */
     public void reset() {
         monitor.reset();
         stalledTransaction = null;
         timeout.reset();
+    }
+
+    private void endStall() {
+        stalledTransaction = null;
+        // Otherwise a cluster whose transactions all exceed the timeout would never finish a fence.
+        timeout.nextDelay();
+        LOG.info("Kafka has completed the transaction of {}.", monitor.getTransactionalId());
     }
 }

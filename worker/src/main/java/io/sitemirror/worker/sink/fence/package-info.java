@@ -17,6 +17,9 @@
  * sequence as the new owner's first. The broker appends only one of the two, and the new owner reads the log to learn
  * which.
  *
+ * <p>A slow broker can write the shard's own marker after the claim that it caused. That repeats only the partition's
+ * takeover, or restarts the sequence of a partition that had no producer state.
+ *
  * <p>A batch counts as copied only if it follows a claim, or a marker or copied batch of its own producer ID and epoch.
  * That excludes applications that forward an origin header. After a failed request, a leader change or an unexpected
  * offset, the writer reads the log before it appends again. It sends no batch later than 5 s after the leader has
