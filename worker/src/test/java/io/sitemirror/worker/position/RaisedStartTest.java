@@ -170,18 +170,42 @@ class RaisedStartTest {
         }
     }
 
-    @Test
-    void overtakenMemberThatCommitsAtOnceHasItsGap() {
+    /** The commits follow the deletion before any periodic sample of the log start, and no site ever gets one of them. */
+    @ParameterizedTest
+    @CsvSource({"harbor, north, 0", "north, harbor, 0", "harbor, north, 50", "north, harbor, 50"})
+    void overtakenMemberThatCommitsAtOnceHasItsGap(String site, String otherSite, int commitIntervalMs) {
+        joinGroup(site);
+        commitAndWait(site, 18);
+        commitIndex(site, 20);
+        mesh.simulation.advanceTime(Duration.ofMillis(commitIntervalMs == 0 ? 30_000 : 3 * commitIntervalMs));
+        deleteRecordsWithoutWait(site, 30);
+
+        for (int index = 40; index <= 60; index++) {
+            commitIndex(site, index);
+            mesh.simulation.advanceTime(Duration.ofMillis(commitIntervalMs));
+        }
+
+        for (int step = 0; step < 100; step++) {
+            mesh.simulation.advanceTime(Duration.ofMillis(100));
+            assertThat(fetchIndex(otherSite)).isLessThanOrEqualTo(20);
+        }
+        assertThat(fetchIndex(otherSite)).isEqualTo(20);
+    }
+
+    /** A deletion up to one of the commits is the application's own. */
+    @ParameterizedTest
+    @CsvSource({"30, 25", "25, 50", "40, 50"})
+    void deletionAmongTheCommitsOfASiteWithoutAWorkerIsAGapUnlessItEndsAtOne(int startIndex, int expectedIndex) {
         joinGroup("harbor");
         commitAndWait("harbor", 20);
-        deleteRecordsWithoutWait("harbor", 30);
+        mesh.getSite("harbor").killWorkers();
+        List.of(25, 40, 50).forEach(index -> commitIndex("harbor", index));
+        deleteRecordsBefore("harbor", startIndex);
 
-        commitAndWait("harbor", 40);
+        mesh.getSite("harbor").restoreWorkers();
+        mesh.advanceSeconds(15);
 
-        KnownBug.expectFailure(
-                "raised-start-passes-records",
-                "but was: 40",
-                () -> assertThat(fetchIndex("north")).isEqualTo(20));
+        assertThat(fetchIndex("north")).isEqualTo(expectedIndex);
     }
 
     /** The consumer has read the deleted records. Its commits equal those of one that was stopped. */

@@ -112,8 +112,7 @@ public final class SiteTranslator implements OffsetTranslator {
         scheduler.execute(() -> {
             leaderEpochs.addUpdateListener(this::applyMetadata);
             scheduler.scheduleRepeatedly(
-                    LOG_START_REFRESH_INTERVAL,
-                    () -> translators.values().forEach(translator -> translator.log.refreshStartOffset()));
+                    LOG_START_REFRESH_INTERVAL, () -> translators.values().forEach(PartitionTranslator::sampleLog));
         });
         catalog.subscribe(scheduler, this::applyCatalog);
         store.getIndex()
@@ -368,6 +367,12 @@ public final class SiteTranslator implements OffsetTranslator {
     public long watchLogStart(TopicPartition partition, long offset) {
         PartitionTranslator translator = getTranslator(partition);
         return translator == null ? LocalLog.PENDING : translator.log.watchStartOffset(offset);
+    }
+
+    @Override
+    public boolean isLagging(TopicPartition partition, long offset) {
+        PartitionTranslator translator = getTranslator(partition);
+        return translator != null && translator.isLagging(offset);
     }
 
     @Override

@@ -121,7 +121,7 @@ public final class ConversionPlanner {
 
     private @Nullable GroupEvent convertCommit(PendingCommit commit) {
         TopicView topic = log.findTopic();
-        if (topic == null) {
+        if (topic == null || !log.isVerified(commit.offset())) {
             return null;
         }
         long offset = commit.offset();
@@ -229,7 +229,7 @@ public final class ConversionPlanner {
         boolean unchanged = position.deletedEndOffset == 0
                 ? position.offset >= logStartOffset
                 : position.offset < position.deletedEndOffset;
-        return unchanged ? null : new GroupEvent.LogStartObserved(position.partition, logStartOffset);
+        return unchanged ? null : new GroupEvent.LogStartObserved(position.partition, position.offset, logStartOffset);
     }
 
     private @Nullable GroupEvent findCorrection() {

@@ -129,8 +129,9 @@ public sealed interface GroupEvent {
     record ProgressCorrected(TopicPartition partition, Checkpoint checkpoint, Progress progress)
             implements PositionEvent {}
 
-    /** The local log start is {@code logStartOffset}. */
-    record LogStartObserved(TopicPartition partition, long logStartOffset) implements PositionEvent {}
+    /** The local log start is {@code logStartOffset}, and the group is known to have read up to {@code commitOffset}. */
+    record LogStartObserved(TopicPartition partition, long commitOffset, long logStartOffset)
+            implements PositionEvent {}
 
     /** The next translation has {@code lineage}. If it {@code lowers} the offset, one that does not is an earlier one. */
     record LineagePlanned(TopicPartition partition, Lineage lineage, boolean lowers) implements PositionEvent {}

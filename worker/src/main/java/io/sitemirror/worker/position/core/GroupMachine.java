@@ -75,7 +75,8 @@ public final class GroupMachine {
         } else if (event instanceof GroupEvent.ProgressCorrected corrected) {
             CheckpointRules.correctProgress(update, position, corrected);
         } else if (event instanceof GroupEvent.LogStartObserved observed) {
-            position.deletedEndOffset = position.offset < observed.logStartOffset() ? observed.logStartOffset() : 0;
+            position.deletedEndOffset =
+                    observed.commitOffset() < observed.logStartOffset() ? observed.logStartOffset() : 0;
         } else if (event instanceof GroupEvent.LineagePlanned planned) {
             position.plannedLineage = planned.lineage();
             position.setFlag(Flag.LOWERING_PLANNED, planned.lowers());

@@ -124,6 +124,11 @@ public interface LogView {
     /** Returns the log start at a time after the position's oldest pending commit was read, or -1 during the lookup. */
     long findLogStartAfterCommit();
 
+    /** Returns false while it is unknown whether the log start had overtaken the consumer that committed {@code offset}. */
+    default boolean isVerified(long offset) {
+        return true;
+    }
+
     /** Like {@link #findLogStart}, and reports a change of the partition once its log start passes {@code offset}. */
     long watchLogStart(long offset);
 

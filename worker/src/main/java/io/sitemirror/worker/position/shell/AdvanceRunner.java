@@ -172,7 +172,7 @@ final class AdvanceRunner {
         Progress previous = leading.progress();
         Progress progress = view.select(position)
                 .convertCommit(offset, leaderEpoch, timestampMs, OriginPosition.UNKNOWN_EPOCH, List.of(previous));
-        if (progress == null) {
+        if (progress == null || !view.isVerified(offset)) {
             return FastPath.LOOKUP_PENDING;
         }
         boolean advance = progress.exact()

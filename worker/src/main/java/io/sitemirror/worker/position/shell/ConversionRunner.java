@@ -1,5 +1,6 @@
 package io.sitemirror.worker.position.shell;
 
+import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.position.core.ConversionPlanner;
 import io.sitemirror.worker.position.core.GroupEvent;
 import java.util.Comparator;
@@ -36,8 +37,10 @@ final class ConversionRunner {
     private final GroupTable table;
     private final PartitionView view;
     private final AdvanceRunner advances;
+    private final OffsetTranslator offsets;
 
-    ConversionRunner(GroupTable table, PartitionView view, AdvanceRunner advances) {
+    ConversionRunner(GroupTable table, PartitionView view, AdvanceRunner advances, OffsetTranslator offsets) {
+        this.offsets = offsets;
         this.advances = advances;
         this.table = table;
         this.view = view;
@@ -121,6 +124,7 @@ final class ConversionRunner {
                     wait.logStartNanos == TrackedPosition.NO_TIME ? table.clock.getNanoTime() : wait.logStartNanos;
             return wait.logStartNanos;
         });
+        UnverifiedCommits.verifyCommits(position, table, offsets);
         boolean converted = advances.tryConvert(position) || (!view.isPending() && applyConversions(position));
         if (converted && !group.isStored(position.index)) {
             unstoredSinceNanos.putIfAbsent(position, wait.sinceNanos);

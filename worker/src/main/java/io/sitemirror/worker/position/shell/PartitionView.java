@@ -295,6 +295,13 @@ final class PartitionView implements LogView {
     }
 
     @Override
+    public boolean isVerified(long offset) {
+        boolean verified = UnverifiedCommits.isVerified(getPosition(), offset);
+        pending |= !verified;
+        return verified;
+    }
+
+    @Override
     public long watchLogStart(long offset) {
         return offsets.watchLogStart(getPartition(), offset);
     }

@@ -1,6 +1,7 @@
 package io.sitemirror.worker.position.shell;
 
 import io.sitemirror.worker.kafka.group.GroupRecord;
+import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.position.core.GroupEvent;
 import io.sitemirror.worker.position.core.GroupFacts;
 import io.sitemirror.worker.position.core.PendingCommit;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class RecordApplier implements OffsetsListener<TrackedPosition> {
     private final GroupTable table;
     private final AdvanceRunner advances;
+    private final OffsetTranslator offsets;
     private final long knownEndOffset;
     private final boolean stateMissing;
     private final BooleanSupplier isReplaying;
@@ -30,11 +32,13 @@ final class RecordApplier implements OffsetsListener<TrackedPosition> {
     RecordApplier(
             GroupTable table,
             AdvanceRunner advances,
+            OffsetTranslator offsets,
             long knownEndOffset,
             boolean stateMissing,
             BooleanSupplier isReplaying) {
         this.table = table;
         this.advances = advances;
+        this.offsets = offsets;
         this.knownEndOffset = knownEndOffset;
         this.stateMissing = stateMissing;
         this.isReplaying = isReplaying;
@@ -71,6 +75,9 @@ final class RecordApplier implements OffsetsListener<TrackedPosition> {
         GroupRecord.OffsetCommit commit = logged.commit();
         TopicPartition partition = position.partition;
         boolean provisional = stateMissing && logged.historical();
+        if (!translation && effectiveOffset >= knownEndOffset && position.group.isIncluded()) {
+            UnverifiedCommits.addCommit(position, commit.offset(), offsets);
+        }
         if (effectiveOffset >= knownEndOffset
                 && !logged.historical()
                 && (translation

@@ -143,7 +143,7 @@ public final class ShardEngine implements ShardReader.Target, StoredState, Excha
         reachability = new SiteReachability(context);
         view = new PartitionView(table, offsets, reachability);
         advances = new AdvanceRunner(table, view);
-        converter = new ConversionRunner(table, view, advances);
+        converter = new ConversionRunner(table, view, advances, offsets);
         seeder = new SeedRunner(table, reachability);
         planner = new PlanRunner(table, view, advances, summary, new ReplayChecker(context.session(), table));
         importer = new CheckpointImporter(table, advances, offsets, planner);
@@ -162,7 +162,7 @@ public final class ShardEngine implements ShardReader.Target, StoredState, Excha
 
     @Override
     public OffsetsListener<?> createListener(long knownEndOffset) {
-        return new RecordApplier(table, advances, knownEndOffset, stateMissing, () -> replaying);
+        return new RecordApplier(table, advances, offsets, knownEndOffset, stateMissing, () -> replaying);
     }
 
     @Override

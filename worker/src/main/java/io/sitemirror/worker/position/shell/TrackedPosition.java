@@ -34,6 +34,10 @@ final class TrackedPosition implements ShardPosition {
     @Nullable
     Uuid commitTopicId;
 
+    /** Null unless commits wait for a lookup of the log start. */
+    @Nullable
+    UnverifiedCommits unverifiedCommits;
+
     /** The advance that the running transaction writes on the fast path, or null. */
     FastPath.@Nullable Advance advance;
 
