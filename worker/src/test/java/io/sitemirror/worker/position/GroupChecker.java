@@ -42,6 +42,11 @@ final class GroupChecker {
     /** By log, the last time at which P5 applied to the group's position in it. */
     private final Map<NumberedLog, Long> lastHealthyNanos = new HashMap<>();
 
+    private final Map<CopyingSite, Long> runStartNanos = new HashMap<>();
+
+    /** By site, when its run first advanced. */
+    private final Map<CopyingSite, Long> advanceNanos = new HashMap<>();
+
     private final Set<CopyingSite> compactedSites = new HashSet<>();
     private final SimulatedGroup group;
     private final CopyingMesh mesh;
@@ -113,6 +118,9 @@ final class GroupChecker {
         }
         conflictPermitted |=
                 (usesAssign && replaced != knownCommit) || (knownCommit < 0 && history.hasCommitOutside(site.name));
+        if (group.findConsumer(site) != null && commit.offset() > replaced) {
+            recordAdvance(site, log.toIndex(replaced) < history.getMaxCommit());
+        }
         history.addCommit(site.name, position, mesh.simulation.getNanoTime());
         lastActiveNanos.put(site, mesh.simulation.getNanoTime());
         mesh.traceEvent(
@@ -125,6 +133,37 @@ final class GroupChecker {
                 commit.offset(),
                 commit.leaderEpoch().orElse(-1),
                 replaced);
+    }
+
+    /** To brokers, a consumer continues the previous run if that still has members, or has committed recently without any. */
+    void recordRunStart(CopyingSite site) {
+        boolean usesAssign = group.client.protocol() == SimulatedGroup.Protocol.ASSIGN;
+        if (!runStartNanos.containsKey(site) || (usesAssign ? isStopped(site) : !group.isActive(site))) {
+            runStartNanos.put(site, mesh.simulation.getNanoTime());
+            advanceNanos.remove(site);
+        }
+    }
+
+    /** A run that advances again {@code behind} a later one, which has stopped, may take that one for a trial and rewind it. */
+    private void recordAdvance(CopyingSite site, boolean behind) {
+        long nowNanos = mesh.simulation.getNanoTime();
+        Long previousNanos = advanceNanos.putIfAbsent(site, nowNanos);
+        if (behind
+                && previousNanos != null
+                && previousNanos < nowNanos
+                && mesh.sites.stream()
+                        .anyMatch(other -> !group.isActive(other)
+                                && runStartNanos.getOrDefault(other, -1L) >= runStartNanos.get(site)
+                                && !other.equals(site))) {
+            site.getLogs().forEach((partition, log) -> {
+                int position = log.toIndex(group.fetchOffset(site, partition));
+                if (group.fetchOffset(site, partition) >= 0
+                        && position < getHistory(partition).getMaxCommit()) {
+                    getHistory(partition).addPossibleRewind(site.name);
+                    getHistory(partition).addCommit(site.name, position, nowNanos);
+                }
+            });
+        }
     }
 
     /** Records that the workers of {@code site} can no longer tell whether its last commits followed a rewind. */

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The commands that state an operator's intent: {@code delete-group}, {@code reset-offsets}, {@code rehearse} and a move. */
@@ -139,6 +140,63 @@ class GroupCommandTest extends CommitScenario {
 
         assertPositions(114, 114, 114);
         assertThat(mesh.sites).map(site -> site.fetchPosition(GROUP, "east")).containsOnly(50L);
+    }
+
+    /** Production commits twice after the trial, and then restarts long before {@code groups.max-overlap} has elapsed. */
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "false, true"})
+    void productionThatRestartsSoonAfterATrialWithItsIdKeepsItsOffsets(boolean cut, boolean takeover) {
+        north.joinGroup(GROUP, ORIGINS);
+        north.commitPosition(GROUP, "east", 50);
+        commitAndWait(north, 101);
+        if (cut) {
+            mesh.isolateSite(east);
+        }
+        east.joinGroup(GROUP, ORIGINS);
+        east.commitPosition(GROUP, "east", 800);
+        runConsumer(east, ORIGIN, 900);
+        mesh.restoreAll();
+        mesh.advanceSeconds(5);
+        if (takeover) {
+            restartWorkers(north);
+            restartWorkers(east);
+        }
+
+        commitAndWait(north, 102);
+        commitAndWait(north, 103);
+        north.leaveGroup(GROUP);
+        mesh.advanceSeconds(10);
+
+        assertPositions(103, 103, 103);
+        assertThat(mesh.sites).map(site -> site.fetchPosition(GROUP, "east")).containsOnly(50L);
+    }
+
+    @Test
+    void trialOfAnAssignConsumerMovesNoProductionThatGoesOn() {
+        east.commitPosition(GROUP, ORIGIN, 900);
+        for (int offset = 101; offset <= 106; offset++) {
+            commitAndWait(north, offset);
+        }
+        mesh.advanceSeconds(10);
+
+        assertPositions(106, 106, 106);
+    }
+
+    @Test
+    void runThatStartsBehindAnEarlierOneRewindsNoSite() {
+        north.joinGroup(GROUP, ORIGINS);
+        commitAndWait(north, 101);
+        east.joinGroup(GROUP, ORIGINS);
+        commitAndWait(north, 900);
+        north.leaveGroup(GROUP);
+
+        for (int offset = 102; offset <= 110; offset++) {
+            commitAndWait(east, offset);
+        }
+        east.leaveGroup(GROUP);
+        mesh.advanceSeconds(10);
+
+        assertPositions(900, 900, 900);
     }
 
     @Test

@@ -92,6 +92,7 @@ final class SimulatedGroup {
     void startConsumer(CopyingSite site) {
         if (findConsumer(site) == null) {
             mesh.traceEvent("{}: start {}", site, name);
+            checker.recordRunStart(site);
             consumers.add(new SimulatedConsumer(this, mesh, site));
             checker.recordActivity();
         }

@@ -175,6 +175,10 @@ final class CommitRules {
         }
 
         RemovalRules.acknowledgeDeletions(update, position.partition);
+        if (group.facts.isOutlasted(update.site)
+                || (local.movedAway && local.memberTopics.isEmpty() && !position.hasOwnCommit())) {
+            group.facts = group.facts.startRun(update.site);
+        }
         local.hasRemovals = false;
         local.membersUnconfirmedUntilMs = 0;
         local.movedAway = false;

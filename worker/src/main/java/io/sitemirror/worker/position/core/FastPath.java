@@ -321,6 +321,7 @@ public final class FastPath {
         GroupFacts facts = group.facts;
         return commit.timeMs <= facts.activeUntilMs()
                 && !group.hasPendingDeletion
+                && !facts.isOutlasted(group.settings.site())
                 && group.uncheckedRemovalCount == 0
                 && !(local.hasRemovals || local.movedAway || local.subscriptionCompacted)
                 && local.membersUnconfirmedUntilMs == 0

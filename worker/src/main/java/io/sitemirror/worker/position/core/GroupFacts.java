@@ -17,6 +17,8 @@ import java.util.stream.Stream;
  * @param activeUntilMs a time after the group's last commit or member at any site, or 0 if it has never committed
  * @param deletions by site, the last deletion of offsets that the group had used there
  * @param acknowledgedDeletions the deletions after which the group has committed, or an operator has moved it
+ * @param runs by site, a logical clock of the last run. It is even while the run may continue, and above that of each run
+ *     that was known at its start
  */
 public record GroupFacts(
         long generation,
@@ -26,7 +28,8 @@ public record GroupFacts(
         Set<Trait> traits,
         long activeUntilMs,
         VersionVector deletions,
-        VersionVector acknowledgedDeletions) {
+        VersionVector acknowledgedDeletions,
+        VersionVector runs) {
     public static final GroupFacts EMPTY = createEmpty(0);
 
     /** Keeps the facts small. The patterns that sort first remain. */
@@ -58,7 +61,7 @@ public record GroupFacts(
         traits = Set.copyOf(traits);
     }
 
-    /** Creates facts without inferred topics. */
+    /** Creates facts without inferred topics and runs. */
     public GroupFacts(
             long generation,
             Set<String> topics,
@@ -67,7 +70,16 @@ public record GroupFacts(
             long activeUntilMs,
             VersionVector deletions,
             VersionVector acknowledgedDeletions) {
-        this(generation, topics, Map.of(), patterns, traits, activeUntilMs, deletions, acknowledgedDeletions);
+        this(
+                generation,
+                topics,
+                Map.of(),
+                patterns,
+                traits,
+                activeUntilMs,
+                deletions,
+                acknowledgedDeletions,
+                VersionVector.EMPTY);
     }
 
     static GroupFacts createEmpty(long generation) {
@@ -88,7 +100,8 @@ public record GroupFacts(
                 unite(traits, other.traits),
                 Math.max(activeUntilMs, other.activeUntilMs),
                 deletions.join(other.deletions),
-                acknowledgedDeletions.join(other.acknowledgedDeletions));
+                acknowledgedDeletions.join(other.acknowledgedDeletions),
+                runs.join(other.runs));
     }
 
     public boolean hasPendingDeletion() {
@@ -117,7 +130,7 @@ public record GroupFacts(
         return added.isEmpty()
                 ? this
                 : merge(new GroupFacts(
-                        generation, Set.of(), added, Set.of(), Set.of(), 0, deletions, acknowledgedDeletions));
+                        generation, Set.of(), added, Set.of(), Set.of(), 0, deletions, acknowledgedDeletions, runs));
     }
 
     GroupFacts addTrait(Trait trait) {
@@ -139,6 +152,38 @@ public record GroupFacts(
 
     GroupFacts acknowledgeDeletions() {
         return hasPendingDeletion() ? addCounters(0, deletions, deletions) : this;
+    }
+
+    /** Returns whether the last run at {@code site} began after that at {@code otherSite}. */
+    boolean hasLaterRun(String site, String otherSite) {
+        return runs.getCounter(site) / 2 > runs.getCounter(otherSite) / 2;
+    }
+
+    /** Returns whether the last run at {@code site} has ended, and an earlier one of another site has gone on. */
+    boolean isOutlasted(String site) {
+        return runs.getCounter(site) % 2 == 1;
+    }
+
+    GroupFacts startRun(String site) {
+        long maxCounter = runs.counters().values().stream().reduce(0L, Math::max);
+        return raiseRun(site, (maxCounter | 1) + 1);
+    }
+
+    GroupFacts markOutlasted(String site) {
+        return raiseRun(site, runs.getCounter(site) | 1);
+    }
+
+    private GroupFacts raiseRun(String site, long counter) {
+        return new GroupFacts(
+                generation,
+                topics,
+                inferredTopics,
+                patterns,
+                traits,
+                activeUntilMs,
+                deletions,
+                acknowledgedDeletions,
+                runs.raiseCounter(site, counter));
     }
 
     private GroupFacts addCounters(long untilMs, VersionVector deleted, VersionVector acknowledged) {

@@ -134,6 +134,9 @@ final class ImportRules {
                     && !previous.progress()
                             .position()
                             .equals(received.progress().position());
+            if (advance) {
+                OverlapRules.checkOutlasted(update, position, received, timeMs);
+            }
             position.overlap = advance
                     ? overlap.addRemoteAdvance(received.getSite(), timeMs, update.settings.maxOverlapMs())
                     : overlap.addRemoteChange(timeMs);

@@ -27,6 +27,7 @@ final class MemberRules {
                 local.seeded &= !starts;
                 local.runTopics = topics;
                 local.movedAway = false;
+                group.facts = group.facts.startRun(update.site);
             } else if (!local.runTopics.containsAll(topics)) {
                 local.runTopics = Stream.concat(local.runTopics.stream(), topics.stream())
                         .collect(Collectors.toUnmodifiableSet());

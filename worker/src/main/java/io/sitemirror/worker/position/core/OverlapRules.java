@@ -3,6 +3,7 @@ package io.sitemirror.worker.position.core;
 import io.sitemirror.worker.position.core.Position.Flag;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +18,8 @@ final class OverlapRules {
         if (rewind == null) {
             position.clearFlags(Flag.DELETED_ELSEWHERE);
         }
-        if (rewind == null && position.overlap == null) {
+        boolean outlasted = rewind == null && isOvertaken(update, position, selection, false);
+        if (rewind == null && position.overlap == null && !outlasted) {
             return null;
         }
         Checkpoint own = position.findCheckpoint(update.site, position.lineage);
@@ -30,8 +32,8 @@ final class OverlapRules {
         Overlap overlap = position.overlap == null ? Overlap.start(timeMs) : position.overlap.addLocalAdvance();
         List<String> independentSites = overlap.listIndependentSites(maxOverlapMs);
         boolean timedOut = timeMs - overlap.remoteChangeMs() >= maxOverlapMs;
-        boolean overtaken = timedOut && isOvertaken(update, position, selection);
-        position.overlap = timedOut || !independentSites.isEmpty() ? null : overlap;
+        boolean overtaken = outlasted || (timedOut && isOvertaken(update, position, selection, true));
+        position.overlap = timedOut || overtaken || !independentSites.isEmpty() ? null : overlap;
         if (!independentSites.isEmpty()) {
             return declareConflict(update, position, independentSites, commit.timestampMs());
         }
@@ -46,19 +48,39 @@ final class OverlapRules {
         return createOverridingVersion(update, position, commit.timestampMs());
     }
 
+    /** Tells the other sites if this site's run has ended, and the earlier one of {@code advance} goes on behind it. */
+    static void checkOutlasted(GroupUpdate update, Position position, Checkpoint advance, long timeMs) {
+        Group group = update.group;
+        Checkpoint own = position.findConvertedCheckpoint(update.site);
+        if (own != null
+                && update.local.memberTopics.isEmpty()
+                && !group.facts.isOutlasted(update.site)
+                && group.facts.hasLaterRun(update.site, advance.getSite())
+                && ImportRules.mayBeFurther(own.progress(), advance.progress())
+                && IntStream.range(0, group.getIndexLimit())
+                        .noneMatch(index ->
+                                group.hasPosition(index) && OffsetPlanner.hasRunningClient(group, index, timeMs))) {
+            group.facts = group.facts.markOutlasted(update.site);
+        }
+    }
+
     /**
-     * Returns whether another site has committed further during this site's run. If this run outlasts that one, it was a trial
-     * and no move. A run that started on a clamped offset is behind because its copy is.
+     * Returns whether another site has committed further in a run that this site's has outlasted, which was therefore a trial
+     * and no move. Unless that site has reported so, the overlap must have {@code timedOut}. A run that started on a clamped
+     * offset is behind because its copy is.
      */
-    private static boolean isOvertaken(GroupUpdate update, Position position, Selection selection) {
+    private static boolean isOvertaken(GroupUpdate update, Position position, Selection selection, boolean timedOut) {
+        GroupFacts facts = update.group.facts;
         Checkpoint own = position.findCheckpoint(update.site, position.lineage);
         return own != null
-                && position.overlap != null
                 && position.hasOwnCommit()
                 && position.unclamped == null
                 && position.clampedEndOffset == 0
                 && position.listCheckpoints(selection.winners()).stream()
                         .anyMatch(other -> !other.getSite().equals(update.site)
+                                && (timedOut
+                                        || (facts.isOutlasted(other.getSite())
+                                                && facts.hasLaterRun(other.getSite(), update.site)))
                                 && !other.version().isDeleted()
                                 && other.progress().position().leaderEpoch()
                                         >= own.progress().position().leaderEpoch()
@@ -94,16 +116,16 @@ final class OverlapRules {
         Selection selection = update.select(position);
         boolean running = update.isSubscribed(position)
                 || CommitRules.hasRecentCommit(position.lastCommitTimeMs, update.settings, timeMs);
-        if (!position.hasOffset()
-                || !running
-                || selection.isIndependent()
-                || (findMissedRewind(position, selection) == null && !isOvertaken(update, position, selection))) {
+        if (!position.hasOffset() || !running || selection.isIndependent()) {
             return;
         }
-        if (position.overlap == null) {
-            position.overlap = Overlap.start(timeMs);
-        } else if (timeMs - position.overlap.remoteChangeMs() >= update.settings.maxOverlapMs() / 2) {
+        boolean timedOut = position.overlap != null
+                && timeMs - position.overlap.remoteChangeMs() >= update.settings.maxOverlapMs() / 2;
+        boolean missedRewind = findMissedRewind(position, selection) != null;
+        if (missedRewind ? timedOut : isOvertaken(update, position, selection, timedOut)) {
             CommitRules.exportOffset(update, position, createOverridingVersion(update, position, timeMs), timeMs);
+        } else if (missedRewind && position.overlap == null) {
+            position.overlap = Overlap.start(timeMs);
         }
     }
 

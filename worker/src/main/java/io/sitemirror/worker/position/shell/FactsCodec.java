@@ -32,6 +32,7 @@ final class FactsCodec {
                 .setCommitsEpochs(facts.traits().contains(Trait.COMMITS_EPOCHS))
                 .setStatefulStreams(facts.traits().contains(Trait.STATEFUL_STREAMS))
                 .setActiveUntilMs(facts.activeUntilMs())
+                .putAllRuns(new TreeMap<>(facts.runs().counters()))
                 .putAllDeletions(new TreeMap<>(facts.deletions().counters()))
                 .putAllAcknowledgedDeletions(
                         new TreeMap<>(facts.acknowledgedDeletions().counters()));
@@ -54,7 +55,8 @@ final class FactsCodec {
                         .collect(Collectors.toSet()),
                 message.getActiveUntilMs(),
                 VersionVector.of(message.getDeletionsMap()),
-                VersionVector.of(message.getAcknowledgedDeletionsMap()));
+                VersionVector.of(message.getAcknowledgedDeletionsMap()),
+                VersionVector.of(message.getRunsMap()));
     }
 
     static StoredGroup encodeGroup(TrackedGroup group) {

@@ -152,6 +152,7 @@ class MergeTest {
                 chooseSubset(List.of(GroupFacts.Trait.values())),
                 random.nextInt(3),
                 createVector(),
+                createVector(),
                 createVector());
     }
 
