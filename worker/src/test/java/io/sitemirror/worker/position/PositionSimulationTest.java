@@ -17,16 +17,21 @@ import org.junit.jupiter.api.Test;
 
 /** Runs {@link PositionSimulation} for the seeds that {@link Seeds} selects. */
 public class PositionSimulationTest {
-    /** Runs without JUnit, on all cores, and lists every violation. The arguments are the first seed, the count and optionally {@code history}, which selects {@link HistorySimulation}. */
+    /**
+     * Runs without JUnit, on all cores, and lists every violation. The arguments are the first seed or a comma-separated list
+     * of first seeds, the count, and optionally {@code history}, which selects {@link HistorySimulation}.
+     */
     public static void main(String[] arguments) {
         System.setProperty(
                 "org.slf4j.simpleLogger.log.io.sitemirror", Boolean.getBoolean("simulation.trace") ? "info" : "off");
-        long firstSeed = Long.parseLong(arguments[0]);
         Statistics statistics = new Statistics(
                 arguments.length > 2
                         ? seed -> new HistorySimulation(seed).runEpisodes()
                         : seed -> new PositionSimulation(seed).runEpisodes());
-        long failureCount = LongStream.range(firstSeed, firstSeed + Long.parseLong(arguments[1]))
+        long failureCount = LongStream.of(Stream.of(arguments[0].split(","))
+                        .mapToLong(Long::parseLong)
+                        .flatMap(first -> LongStream.range(first, first + Long.parseLong(arguments[1])))
+                        .toArray())
                 .parallel()
                 .filter(seed -> !printViolations(seed, statistics))
                 .count();
@@ -64,6 +69,12 @@ public class PositionSimulationTest {
     @Test
     void stalledTransactionDoesNotOutlastAFailover() {
         assertThat(new HistorySimulation(305).runEpisodes().violations).isEmpty();
+    }
+
+    /** A member joins during a translation's transaction, and seeks to an offset above its site's last commit. */
+    @Test
+    void seekOfAMemberThatJoinedDuringATranslationIsARewind() {
+        assertThat(new PositionSimulation(402_081).runEpisodes().violations).isEmpty();
     }
 
     /** A copy reads the sync of a restored origin's records before the entry of their history ID. */

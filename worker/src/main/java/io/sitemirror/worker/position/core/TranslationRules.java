@@ -24,7 +24,10 @@ final class TranslationRules {
             position.setFlag(Flag.UNEXPLAINED_REWIND, true);
         }
         if (position.hasOwnCommit()) {
-            position.setFlag(Flag.OVERWRITTEN, subscribed);
+            // Members that have joined during the transaction fetch its offset.
+            position.setFlag(
+                    Flag.OVERWRITTEN,
+                    subscribed && (position.lastCommitTimeMs != 0 || update.local.membersUnconfirmedUntilMs != 0));
             position.setFlag(Flag.REACHED, true);
         }
         position.setFlag(
