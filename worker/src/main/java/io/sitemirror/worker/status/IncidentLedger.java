@@ -113,6 +113,10 @@ public final class IncidentLedger {
         return unlistedKeys.containsKey(subject);
     }
 
+    public synchronized boolean hasOpenIncidents() {
+        return !openProblems.isEmpty();
+    }
+
     /** Returns the unacknowledged incidents, ordered by kind and subject. */
     public synchronized List<Incident> listOpenIncidents() {
         return openProblems.keySet().stream()

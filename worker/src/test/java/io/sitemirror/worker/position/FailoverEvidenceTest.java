@@ -45,6 +45,22 @@ class FailoverEvidenceTest extends PositionScenario {
         assertThat(runFailover(harbor, null).state()).isEqualTo(State.READY);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "peer_unanswered, north.orders-0, DIVERGED",
+        "records_only_at_peer, north.orders-0, DIVERGED",
+        "former_topic_unfinished, north.orders-0, DIVERGED",
+        "peer_unanswered, north.audit-0, READY"
+    })
+    void copyThatHasPassedAPeersRecordsIsNoSuccessForItsReaders(String kind, String subject, State expected) {
+        runReader(east, 400);
+
+        harbor.workers.forEach(worker -> worker.problems.reportIncident(kind, subject, "", "", 500));
+
+        assertThat(runFailover(harbor, null).state()).isEqualTo(expected);
+        assertThat(runFailover(north, null).state()).isEqualTo(State.READY);
+    }
+
     @Test
     void namesADeletedTopicWhoseUnreadRecordsOnlyTheSourceHolds() {
         runReader(east, 400);

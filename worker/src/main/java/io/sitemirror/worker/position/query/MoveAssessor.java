@@ -254,6 +254,7 @@ final class MoveAssessor {
         addFinding(incompleteSources.keySet().stream().filter(this::isLost).toList(), Cause.OUTPUT_STRANDED);
         addFinding(changes.contains(Change.CONFLICT_RESOLVED), Cause.CONFLICT_RESOLVED);
         addFinding(countPositions(TranslationState.DIVERGED) > 0 || local.getGapAhead(), Cause.DIVERGED);
+        addFinding(local.getPassedRecordTopicsList(), Cause.RECORDS_PASSED);
     }
 
     /** Returns whether the group has last committed at the target and runs nowhere else, so that its state need not move. */

@@ -72,6 +72,9 @@ public record Verdict(List<Finding> findings) {
         DIVERGED(
                 State.DIVERGED,
                 "The sites hold different records after its position. Check it with 'sitemirror positions', and reset it or start."),
+        RECORDS_PASSED(
+                State.DIVERGED,
+                "The target's copy of %s has passed records that another site may hold; 'sitemirror status' names it. Let the group read them there. To give them up, run 'sitemirror acknowledge' here."),
         OUTPUT_STRANDED(
                 State.OUTPUT_STRANDED,
                 "The target may lack what its transactions have written at %s, and it would not process those inputs again. Run 'sitemirror failover --consistent'."),

@@ -10,6 +10,8 @@ import io.sitemirror.worker.position.core.Position;
 import io.sitemirror.worker.proto.GroupSummary;
 import io.sitemirror.worker.proto.PositionsRequest;
 import io.sitemirror.worker.proto.PositionsResponse;
+import io.sitemirror.worker.status.Incident;
+import io.sitemirror.worker.status.IncidentLedger;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -130,11 +132,35 @@ record GroupQueries(GroupTable table, PositionSummary summary, PartitionView vie
                 declarations.findDeclaration(group.getName()).orElse(null));
         long queryStartNanos = table.clock.getNanoTime()
                 - TimeUnit.MILLISECONDS.toNanos(query.request().getQueryAgeMs());
-        return query.peerSite().equals(table.getScope().site())
+        boolean local = query.peerSite().equals(table.getScope().site());
+        if (local) {
+            describePassedRecords(reading);
+        }
+        return local
                 ? new TargetDescriber(reading, summary.inexactCommits, queryStartNanos)
                         .describeGroup(findAgesMs(group), query.request().hasGroup())
                 : new SourceDescriber(reading, query.peerSite())
                         .describeGroup(query.request().getSeededTopicsList());
+    }
+
+    /** An incident does not tell which records the copy has passed, so it concerns every group that reads the partition. */
+    private void describePassedRecords(GroupReading reading) {
+        IncidentLedger incidents = context.session().getContext().problems().getIncidents();
+        reading.summary.setLookupPending(reading.summary.getLookupPending() || !incidents.isLoaded());
+        if (incidents.hasOpenIncidents()) {
+            Stream.concat(
+                            reading.rows.stream().map(GroupReading.Row::getPartition),
+                            reading.listResetPolicyPartitions().stream())
+                    .filter(partition -> !reading.isUnread(partition.topic())
+                            && Incident.PASSED_RECORDS_KINDS.stream()
+                                    .anyMatch(kind ->
+                                            incidents.findOpenIncident(Incident.toKey(kind, partition.toString()))
+                                                    != null))
+                    .map(TopicPartition::topic)
+                    .distinct()
+                    .sorted()
+                    .forEach(reading.summary::addPassedRecordTopics);
+        }
     }
 
     private OffsetTranslator getOffsets() {
