@@ -2,8 +2,11 @@ package io.sitemirror.worker.position;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sitemirror.worker.kafka.group.GroupRecord;
+import io.sitemirror.worker.testing.SimulatedLog;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 
@@ -27,5 +30,27 @@ class LateImportTest extends PositionScenario {
         north.stopSite();
         mesh.advanceSeconds(15);
         assertThat(east.coordinator.fetchOffset(GROUP, UNRELATED)).isNotNull();
+    }
+
+    /** Each site has several shards per worker, and only the offsets partition of the group has no leader. */
+    @Test
+    void stalledCoordinatorSeedsNoUnrelatedTopic() {
+        for (SimulatedSite site : mesh.sites) {
+            int shardCount = site.createAssignment().positionOwners().size();
+            site.killWorkers();
+            IntStream.range(shardCount, 6).forEach(unused -> site.addShard());
+        }
+        mesh.restoreAll();
+        mesh.advanceSeconds(10);
+        north.joinGroup(GROUP, List.of(ORIGIN));
+        commitAndWait(north, 200);
+
+        north.coordinator.getLog(GroupRecord.TOPIC, GROUP).setHealth(SimulatedLog.Health.LEADERLESS);
+        mesh.advanceSeconds(3);
+        SeedingTest.addCopies(east, "audit");
+        mesh.advanceSeconds(20);
+
+        assertThat(east.fetchPosition(GROUP, ORIGIN)).isEqualTo(200);
+        assertThat(east.coordinator.fetchOffset(GROUP, UNRELATED)).isNull();
     }
 }

@@ -54,6 +54,28 @@ public final class SeedSelector {
         return isSeedable(group, catalog.getCurrentTimeMs()) ? new SeedSelector(group, catalog).findSeeds() : List.of();
     }
 
+    /**
+     * Returns prefixes of origin names. Apart from its patterns, its declaration and outages, {@code group} gets seeds only in
+     * a topic that has one of them.
+     */
+    public static Set<String> listTopicPrefixes(Group group, CatalogView catalog) {
+        Set<String> names = new HashSet<>(group.facts.topics());
+        names.addAll(group.facts.inferredTopics().keySet());
+        for (int index = 0; index < group.getIndexLimit(); index++) {
+            if (group.hasPosition(index)) {
+                names.add(group.getPartition(index).topic());
+            }
+        }
+        Set<String> prefixes = listSimilarPrefixes(group, catalog);
+        for (String name : names) {
+            TopicView topic = catalog.findTopic(name);
+            // A missing topic is an origin, or a copy whose name begins with its site's.
+            prefixes.addAll(
+                    topic == null ? List.of(name, name.substring(name.indexOf('.') + 1)) : List.of(topic.originName()));
+        }
+        return prefixes;
+    }
+
     /** A group that never commits chooses its start at every restart, and does so at another site too. */
     static boolean isSeedable(Group group, long timeMs) {
         return group.settings.included() && group.facts.activeUntilMs() != 0 && group.acceptsNewOffsets(timeMs);
@@ -146,13 +168,10 @@ public final class SeedSelector {
     }
 
     /**
-     * Returns the new topics that a classic consumer's pattern probably matches: their origin names start with that of a
-     * subscribed topic without its trailing digits, or with the common prefix of all.
+     * Returns the prefixes of the origin names that a classic consumer's pattern probably matches: that of each subscribed topic
+     * without its trailing digits, and the common prefix of all.
      */
-    private List<String> findSimilarNewTopics() {
-        if (!previousCounts.containsValue(0)) {
-            return List.of();
-        }
+    private static Set<String> listSimilarPrefixes(Group group, CatalogView catalog) {
         TreeSet<String> prefixes = group.facts.topics().stream()
                 .map(catalog::findTopic)
                 .filter(Objects::nonNull)
@@ -168,6 +187,14 @@ public final class SeedSelector {
         shortened.stream()
                 .filter(prefix -> prefix.length() >= MIN_PREFIX_LENGTH)
                 .forEach(prefixes::add);
+        return prefixes;
+    }
+
+    private List<String> findSimilarNewTopics() {
+        if (!previousCounts.containsValue(0)) {
+            return List.of();
+        }
+        Set<String> prefixes = listSimilarPrefixes(group, catalog);
         return previousCounts.keySet().stream()
                 .filter(name -> {
                     TopicView topic = isNewTopic(name) ? catalog.findTopic(name) : null;

@@ -38,6 +38,7 @@ final class GroupTable implements GroupListener {
     final TrackedQueue positionsToPlan = new TrackedQueue(Purpose.PLAN);
     final TrackedQueue unclampedToStore = new TrackedQueue(Purpose.STORE_UNCLAMPED);
     final Set<TrackedGroup> groupsToSeed = new LinkedHashSet<>();
+    final Set<String> topicsToSeed = new LinkedHashSet<>();
     final Set<TrackedGroup> factsToStore = new LinkedHashSet<>();
     final Set<TrackedGroup.Block> blocksToStore = new LinkedHashSet<>();
     final Set<SubscriptionKey> subscriptionsToStore = new LinkedHashSet<>();
@@ -119,25 +120,24 @@ final class GroupTable implements GroupListener {
         boolean configChanged = !newScope.groups().equals(scope.groups())
                 || !Objects.equals(newScope.config().flows(), scope.config().flows())
                 || !newScope.configuredSites().equals(scope.configuredSites());
-        boolean hasAddedTopics = !scope.topics().keySet().containsAll(changedTopics);
+        MirrorScope formerScope = scope;
         scope = newScope;
         if (configChanged) {
             evaluateAllGroups();
             return;
         }
-        if (hasAddedTopics || knownTopics.hasNewPartitions()) {
-            groupsToSeed.addAll(groups.values());
-        }
-        positionsByPartition.forEach((partition, positions) -> {
-            if (changedTopics.contains(partition.topic())) {
-                for (TrackedPosition position : positions) {
+        topicsToSeed.addAll(changedTopics);
+        for (String topic : changedTopics) {
+            int partitionCount = Math.max(formerScope.countPartitions(topic), scope.countPartitions(topic));
+            for (int index = 0; index < partitionCount; index++) {
+                for (TrackedPosition position : getPositions(new TopicPartition(topic, index))) {
                     invalidatePosition(position);
                     positionsToExport.add(position.group.factsEntry);
                     positionsToExport.add(position);
                     groupsToSeed.add(position.group);
                 }
             }
-        });
+        }
     }
 
     void setOffsetRetentionMs(long retentionMs) {
@@ -226,6 +226,7 @@ final class GroupTable implements GroupListener {
     /** Evaluates {@code position} without the fast path, because any earlier result of the catalog or a lookup may be wrong. */
     void invalidatePosition(TrackedPosition position) {
         position.prepared = false;
+        position.invalidated = true;
         requestEvaluation(position);
     }
 

@@ -105,8 +105,13 @@ public record MirrorScope(
     }
 
     public boolean includesPartition(TopicPartition partition) {
-        Topic topic = topics.get(partition.topic());
-        return topic != null && partition.partition() < topic.partitionCount();
+        return partition.partition() < countPartitions(partition.topic());
+    }
+
+    /** Returns 0 if the topic {@code name} is not mirrored. */
+    int countPartitions(String name) {
+        Topic topic = topics.get(name);
+        return topic == null ? 0 : topic.partitionCount();
     }
 
     /** Returns whether {@code offset} is between two of a copy's adopted records. */

@@ -45,6 +45,7 @@ final class SeedRunner implements CatalogView {
     private final Map<String, List<String>> topicsByPattern = new HashMap<>();
     private final GroupTable table;
     private final SiteReachability reachability;
+    private final TopicInterests interests;
     private Map<String, Integer> previousPartitionCounts = Map.of();
     private Map<String, List<String>> missingTopics = Map.of();
     private Map<String, Long> seededOutageStartsMs = Map.of();
@@ -56,6 +57,7 @@ final class SeedRunner implements CatalogView {
     SeedRunner(GroupTable table, SiteReachability reachability) {
         this.table = table;
         this.reachability = reachability;
+        interests = new TopicInterests(table);
         declarations = new Declarations(table.getScope(), "");
     }
 
@@ -74,6 +76,18 @@ final class SeedRunner implements CatalogView {
                     .filter(group -> !ended || group.speculativeSeedLimitExceeded)
                     .forEach(table.groupsToSeed::add);
         }
+        for (String name : GroupTable.drainSet(table.topicsToSeed)) {
+            TopicView topic = findTopic(name);
+            if (topic != null && !outageStartsMs.isEmpty()) {
+                table.groupsToSeed.addAll(table.groups.values());
+                break;
+            } else if (topic != null) {
+                interests.forEachGroup(name, topic.originName(), table.groupsToSeed::add);
+            }
+        }
+        if (table.groupsToSeed.isEmpty()) {
+            return;
+        }
         List<TrackedGroup> groups = GroupTable.drainSet(table.groupsToSeed);
         topicsByPattern.clear();
         declarations = new Declarations(table.getScope(), "");
@@ -84,6 +98,10 @@ final class SeedRunner implements CatalogView {
                     .collect(Collectors.partitioningBy(seed -> seed.reason().isSpeculative()));
             group.speculativeSeedLimitExceeded = false;
             applySeeds(group, limitSeeds(group, Objects.requireNonNull(seeds.get(false))));
+            interests.addGroup(
+                    group,
+                    SeedSelector.listTopicPrefixes(group, this),
+                    table.getScope().groups().findSubscription(group.getName()).isPresent());
             speculativeSeeds.put(group, Objects.requireNonNull(seeds.get(true)));
         }
         SPECULATIVE_REASONS.forEach(

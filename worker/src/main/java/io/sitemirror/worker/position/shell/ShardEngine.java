@@ -37,6 +37,7 @@ import io.sitemirror.worker.topic.TopicCatalog;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -62,6 +63,7 @@ public final class ShardEngine implements ShardReader.Target, StoredState, Excha
     /** Creates the engines of one worker. */
     public static final class Factory {
         private final LookupWaiters waiters = new LookupWaiters();
+        private final Map<String, Long> importActiveMs = new HashMap<>();
         private final HeapBudget heap;
 
         public Factory(long maxHeapBytes) {
@@ -69,7 +71,7 @@ public final class ShardEngine implements ShardReader.Target, StoredState, Excha
         }
 
         public ShardEngine createEngine(Context context, MirrorScope scope) {
-            return new ShardEngine(context, scope, waiters, heap);
+            return new ShardEngine(context, scope, this);
         }
 
         public WireVersion decodeVersion(CheckpointGeneration message) {
@@ -128,7 +130,7 @@ public final class ShardEngine implements ShardReader.Target, StoredState, Excha
     /** The time of the site's restart after which the groups' members were last marked as unconfirmed. */
     private long restartTimeMs;
 
-    private ShardEngine(Context context, MirrorScope scope, LookupWaiters waiters, HeapBudget heap) {
+    private ShardEngine(Context context, MirrorScope scope, Factory factory) {
         this.context = context;
         ShardContext io = context.session().getContext();
         offsets = io.offsets();
@@ -137,10 +139,10 @@ public final class ShardEngine implements ShardReader.Target, StoredState, Excha
         table = new GroupTable(
                 scope,
                 io.scheduler(),
-                waiters,
-                heap,
+                factory.waiters,
+                factory.heap,
                 position -> positionSummary.setState(position, TranslationState.NONE, ""));
-        reachability = new SiteReachability(context);
+        reachability = new SiteReachability(context, factory.importActiveMs);
         view = new PartitionView(table, offsets, reachability);
         advances = new AdvanceRunner(table, view);
         converter = new ConversionRunner(table, view, advances, offsets);

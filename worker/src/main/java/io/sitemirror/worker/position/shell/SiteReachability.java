@@ -46,11 +46,15 @@ final class SiteReachability {
 
     private final Map<String, Long> outageStartsMs = new TreeMap<>();
     private final Map<String, PeerOutage> peerOutages = new TreeMap<>();
+    /** By site, when the imports of any shard of this worker last continued. One slow broker there is no outage. */
+    private final Map<String, Long> workerActiveMs;
+
     private final ShardEngine.Context context;
     private final Scheduler clock;
     private boolean importCompleted;
 
-    SiteReachability(ShardEngine.Context context) {
+    SiteReachability(ShardEngine.Context context, Map<String, Long> workerActiveMs) {
+        this.workerActiveMs = workerActiveMs;
         this.context = context;
         clock = context.session().getContext().scheduler();
     }
@@ -61,13 +65,18 @@ final class SiteReachability {
         outageStartsMs.keySet().retainAll(scope.configuredSites());
         stallStartsMs.keySet().retainAll(scope.configuredSites());
         for (String site : scope.configuredSites()) {
-            long receivedNanos =
-                    Objects.requireNonNullElse(context.importProgress().getReceivedNanos(site), context.startNanos());
-            long ageMs = TimeUnit.NANOSECONDS.toMillis(clock.getNanoTime() - receivedNanos);
+            Long receivedNanos = context.importProgress().getReceivedNanos(site);
+            long ageMs = TimeUnit.NANOSECONDS.toMillis(
+                    clock.getNanoTime() - Objects.requireNonNullElse(receivedNanos, context.startNanos()));
             boolean unreachable = ageMs > OUTAGE_TIMEOUT_MS && !site.equals(scope.site());
-            boolean stalled =
-                    getActivity(activities, site).isStalled(getMonotonicTimeMs() - ageMs, getMonotonicTimeMs())
-                            && unreachable;
+            long timeMs = getMonotonicTimeMs();
+            ImportActivity activity = getActivity(activities, site);
+            boolean stalled = activity.isStalled(timeMs - ageMs, timeMs)
+                    && unreachable
+                    && timeMs - workerActiveMs.getOrDefault(site, activity.activeMs) > OUTAGE_TIMEOUT_MS;
+            if (receivedNanos != null) {
+                workerActiveMs.merge(site, activity.activeMs, Math::max);
+            }
             updateStart(outageStartsMs, site, unreachable, nowMs - ageMs);
             updateStart(stallStartsMs, site, stalled, nowMs - ageMs);
         }
@@ -84,11 +93,14 @@ final class SiteReachability {
         return importCompleted;
     }
 
-    /** Records the age of the oldest complete import at {@code site}, which is the maximum if that site lacks one. */
-    void recordPeerAge(String site, long ageMs) {
+    /**
+     * Records the age of the oldest complete import at {@code site}, which is the maximum if that site lacks one. Unless it is
+     * {@code cutOff} from a third site, that import is only late.
+     */
+    void recordPeerAge(String site, long ageMs, boolean cutOff) {
         boolean stalled = ageMs == Long.MAX_VALUE
                 || getActivity(peerActivities, site).isStalled(getMonotonicTimeMs() - ageMs, getMonotonicTimeMs());
-        if (stalled && ageMs > OUTAGE_TIMEOUT_MS) {
+        if (cutOff && stalled && ageMs > OUTAGE_TIMEOUT_MS) {
             long nowMs = clock.getCurrentTimeMillis();
             PeerOutage previous = peerOutages.getOrDefault(site, new PeerOutage(nowMs, nowMs));
             peerOutages.put(site, new PeerOutage(ageMs == Long.MAX_VALUE ? previous.startMs() : nowMs - ageMs, nowMs));

@@ -62,7 +62,7 @@ final class TableExport implements ShardExport {
 
     @Override
     public void queueChanges(List<? extends ShardPosition> positions) {
-        reachability.recordPeerAge(target.getSite(), target.getMaxSilenceMs());
+        reachability.recordPeerAge(target.getSite(), target.getMaxSilenceMs(), target.isRelayDue());
         if (!relaying && target.isRelayDue()) {
             queueSnapshot(target::includesGroup);
         }

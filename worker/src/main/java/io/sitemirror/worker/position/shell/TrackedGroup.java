@@ -93,6 +93,11 @@ final class TrackedGroup extends Group {
     /** All blocks with a lower index are full. */
     private int firstFreeBlockIndex;
 
+    /** The keys under which {@link TopicInterests} has this group. */
+    Set<String> indexedPrefixes = Set.of();
+
+    Set<String> indexedPatterns = Set.of();
+
     TrackedGroup(GroupTable owner, String name, GroupSettings settings, Scheduler clock) {
         super(name, settings, clock.getCurrentTimeMillis());
         this.owner = owner;

@@ -56,6 +56,9 @@ final class TrackedPosition implements ShardPosition {
     /** Whether the position was prepared for the fast path since its topic or its log was last invalidated. */
     boolean prepared;
 
+    /** Whether its topic or its log was invalidated since its last plan. */
+    boolean invalidated;
+
     /** Null unless another site has committed the position in a transaction. */
     @Nullable
     PipelineHistory pipelineHistory;
