@@ -58,6 +58,8 @@ Each file records one design decision: the problem, every option with its number
 - [Merging positions by progress](position-merge.md)
 - [Ordering positions, and the conflict rule](position-conflicts.md)
 - [Skipped records and lost rewinds](position-skips.md)
+- [A trial under the production group's ID](position-trials.md)
+- [Seeding only the groups that a new topic concerns](position-seeding.md)
 - [One verdict for a group's move, and commands that state intent](position-verdict.md)
 - [What exit 0 of `failover` means](failover-verdict.md)
 - [Dropping records that were processed at another site](interceptor.md)

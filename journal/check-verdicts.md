@@ -20,7 +20,7 @@ commits then become compactable after about a minute instead of about 17, and a 
 **Checkpoint age.** A checkpoint that waits for the end of local activity counts as imported, and is stored up to 10 s later. After a takeover with an unreachable source, the reported age therefore adds 10 s.
 The addition is not stored, and readiness ignores it. Until a starting worker has read the stored times, the age is unknown; it was the worker's uptime.
 
-**Tests.** `SettingsCheckTest`, `ClusterCheckIT`, `ReadinessTest`, `HttpEndpointsIT`, `OpenTakeoverBugsTest.ageCoversADeferredCheckpointThatATakeoverHasLost`.
+**Tests.** `SettingsCheckTest`, `ClusterCheckIT`, `ReadinessTest`, `HttpEndpointsIT`, `TakeoverRaceTest.ageCoversADeferredCheckpointThatATakeoverHasLost`.
 
 With the verdicts, the readiness conditions and the added age disabled together, each of these classes failed. A testbed with three brokers and two workers per site passes `check` with three warnings.
 No test covers a cluster that hides `__consumer_offsets`, a missing Delete ACL, or the unknown age of a starting worker.

@@ -100,7 +100,7 @@ This table was made by reading the code and the names of the tests, not by break
 | `verify` passes a copy that lacks retained records | Fixed | `CopyVerifierIT.namesRecordsThatOnlyTheCopyHasDeletedUnlessAnOverrideAllowsIt` |
 | `/ready` ignores groups that may skip | Fixed | `ReadinessTest.groupThatMaySkipRecordsNeedsAcceptance` |
 | A loss leaves `status` after an hour or a restart | Fixed | `IncidentLogIT` |
-| The checkpoint age is too low after a takeover | Fixed | `OpenTakeoverBugsTest.ageCoversADeferredCheckpointThatATakeoverHasLost` |
+| The checkpoint age is too low after a takeover | Fixed | `TakeoverRaceTest.ageCoversADeferredCheckpointThatATakeoverHasLost` |
 | `check` passes a site outside every budget, an `include` without a match, one in-sync replica, small offsets segments, or a copy without room for the header | Fixed | `SettingsCheckTest` |
 | A schema ID has two meanings | `check` fails | `ClusterCheckIT.failsForEachUnsafeStateUntilItIsCorrected` |
 | The brokers' timeouts allow duplicates | Refused | `CopyAdmissionIT.copiesNothingWhileTheProducerExpirationIsTooShort` |

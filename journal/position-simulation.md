@@ -195,7 +195,7 @@ Four of the new failures were traced with each shard's phase, checkpoints and ki
 | Seed | History | Cause |
 |---|---|---|
 | 3073 | The source's shard changes its owner at 23.7 s, 0.3 s after a broker of its state partition has failed. It loads at 32.5 s, and the translation follows within 0.5 s. | Known: [a takeover without a state partition](bugs/rewind-waits-for-state-partition.md) |
-| 4686 | The same at the target, whose shard loads from 27.1 to 31.0 s | The same. `OpenTakeoverBugsTest` now has the target's case too, with the same result at 081120ec. |
+| 4686 | The same at the target, whose shard loads from 27.1 to 31.0 s | The same. `TakeoverRaceTest` now has the target's case too, with the same result at 081120ec. |
 | 4793 | The origin elects a leader while the target is dark, and is cut off when that returns. The position is `UNVALIDATED`, one record below the copy's end, until the link returns. | Known: [a stalled copy of an unreachable origin](bugs/position-waits-below-copy-end.md) |
 | 1685 | An idle member's commit has no leader epoch, and its subscription is compacted unread | New, but also present at 081120ec: [an unreported rewind](bugs/idle-commit-becomes-reset.md) |
 

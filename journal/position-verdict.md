@@ -63,7 +63,7 @@ A trial with the production ID still moves production, because its records equal
 The only evidence is that production goes on. If it still advances behind the trial after `groups.max-overlap`, it now supersedes the trial as it overrides a rewind, also in its idle
 partitions. That adds no timer. A run that started on a clamped offset is exempt, and a takeover in that time forgets the overlap.
 
-No earlier decision keeps P5. In a move during a cut, North's consumers run on, East's start, process records and stop, and North's commit again before they restart. The joins, commits and departures are those
+[An earlier decision](position-trials.md) has since been built, at the cost that this paragraph describes. No earlier decision keeps P5. In a move during a cut, North's consumers run on, East's start, process records and stop, and North's commit again before they restart. The joins, commits and departures are those
 of the trial, and P5 requires East's position at the restart; `PositionSimulation` checks that in `CONSUMPTION_DURING_CUT`. `groups.max-overlap` is the time for which the documents allow that history, so it is also the earliest decision.
 
 ## Late imports

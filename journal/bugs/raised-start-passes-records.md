@@ -64,3 +64,16 @@ DeleteRecords by an operator and by the consuming application are the same reque
 need different results for one history. `retention.bytes` also moves the log start past young records, and Kafka does not say why it moved. Without a worker, nobody sees the records before their deletion.
 
 The 7 s are [deleted since](../position-gaps.md#raised-starts), which leaves the 5 s between two samples of the log start.
+
+## A lookup before the export of a lagging consumer's commit
+
+Retention overtakes only a consumer that lags. `UnverifiedCommits` holds a commit until a later lookup of the log start if the previous commit is below the log end of 15 to 35 s ago.
+A log start between two such commits is a gap, unless it equals one of them, as after an application's own purge. Replayed commits are checked in the same way, which covers a site without a worker.
+
+| Option | Result |
+|---|---|
+| A lookup after every commit | Rejected on paper. It is exact, but takes ten times the lookups and adds to every checkpoint's age. |
+| Keep all commits since the last sample, and add the gap afterwards | Rejected on paper. The other sites pass the records for 5 s, and for good if the worker dies then. |
+| A lookup only for lagging consumers | Chosen. They stay on the fast path, and wait for one batched request. |
+
+**What remains.** DeleteRecords, or a retention by size or by old timestamps, removes unread records that were appended within the last 35 s, and the consumer commits before the next sample. A lookup that takes over 0.4 s uses the last sample.

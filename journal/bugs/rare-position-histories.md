@@ -1,6 +1,6 @@
 # Two rare histories give a wrong position
 
-One is open. **Found by** [100,000 seeds of the position simulation](../position-simulation.md) at fbf51744. No fix of the first was kept, and `OpenTakeoverBugsTest` has it.
+**Found by** [100,000 seeds of the position simulation](../position-simulation.md) at fbf51744. `TakeoverRaceTest` has the first.
 
 | History | Cause | Fix considered |
 |---|---|---|
@@ -13,7 +13,7 @@ The first import now removes from that gap what its site has read since, in the 
 `CopyGapMoveTest.retentionPastAStoredCheckpointCausesNoGapAfterATakeover` failed before.
 
 The other sites still fell back until that import, and a change of timing made seed 202 of the default simulation fail so. A commit that would get a new gap now waits for the import, or 6 s for a silent site.
-Until that import, the other sites are still lowered; `OpenTakeoverBugsTest` has that. Withholding the export was not tried.
+Until that import, the other sites are still lowered; `TakeoverRaceTest` has that. Withholding the export was not tried.
 
 ## Two attempts that were not kept
 
@@ -21,3 +21,12 @@ Until that import, the other sites are still lowered; `OpenTakeoverBugsTest` has
 |---|---|---|
 | The recreated copy | A transaction with a first offset confirms its topic after the append, and aborts if the ID has changed | The expected failure passed, and no other scripted test failed. But each such transaction stays open for a metadata update, which is paced at 0.2 to 1 s. That delays every first position, whose absence makes `latest` skip, and blocks the other groups in it. Of 3,000 seeds, 3 failed instead of 1, which is no significant difference. It was not measured on real brokers. |
 | The gap before the first import | A target lifts a rewind's gap if a commit from before that site's rewind has read it | The expected failure passed. A group that rewound to 10, was raised to 20 and rewound again then skipped 10 records at a site that held them. The gap would have to be marked as provisional. |
+
+## A transaction that outlasts its topic or its records
+
+A transaction checked only the group's activity before its commit marker. It now also plans each position again whose partition was invalidated meanwhile, and aborts if the offset would be lower or the topic has changed.
+That covers the recreated copy once the catalog shows it. Before that, the refill gate keeps the copy empty, so the offset past its end skips nothing.
+
+It also covers an origin that loses its tail while the commits wait for their coordinator, which `OriginHistoryMoveTest.transactionThatWaitsForItsCoordinatorCommitsNoOffsetOfALostTail` reproduces: offset 40 instead of 20, for 0.4 s.
+The first version of that test passed without the fix, because the usual transaction timeout of 1.5 s had aborted the transaction. A pending lookup aborts nothing, because one follows every election. A truncation that the
+worker has yet to learn of is corrected afterwards, as is any offset that was committed just before it.

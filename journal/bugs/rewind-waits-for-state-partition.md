@@ -35,7 +35,7 @@ Of the 32 seeds that violated `STATE_ISOLATION` at fbf51744, 3 still did. The te
 
 **Cost.** If the owner also fails during the stall, a group that has started on the translation can repeat what it has read since. Before, it would have started at the old offset, and repeated that too.
 
-**What remains.** A new owner cannot load a partition without a leader, and without the state it would take translations for commits.  `OpenTakeoverBugsTest` has that history (seed 93401).
+**What remains.** A new owner cannot load a partition without a leader, and without the state it would take translations for commits.  `TakeoverRaceTest` has that history (seed 93401).
 
 **Attempt at the takeover.** After 2 s without its state, a shard ran as after a loss of that state. Both expected failures passed. But a group whose earlier commits had been compacted, as is usual, became a conflict with the site to which it had moved.
 That lasts until `failover`, whereas the wait ends with the broker's failover, so it was not kept.

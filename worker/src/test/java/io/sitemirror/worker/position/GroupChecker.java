@@ -152,9 +152,8 @@ final class GroupChecker {
                 && previousNanos != null
                 && previousNanos < nowNanos
                 && mesh.sites.stream()
-                        .anyMatch(other -> !group.isActive(other)
-                                && runStartNanos.getOrDefault(other, -1L) >= runStartNanos.get(site)
-                                && !other.equals(site))) {
+                        .anyMatch(other ->
+                                !group.isActive(other) && mayHaveStartedLater(other, site) && !other.equals(site))) {
             site.getLogs().forEach((partition, log) -> {
                 int position = log.toIndex(group.fetchOffset(site, partition));
                 if (group.fetchOffset(site, partition) >= 0
@@ -164,6 +163,15 @@ final class GroupChecker {
                 }
             });
         }
+    }
+
+    /** The order of two runs is unknown if the later one began without contact to the site of the earlier one. */
+    private boolean mayHaveStartedLater(CopyingSite site, CopyingSite otherSite) {
+        long otherStartNanos = runStartNanos.get(otherSite);
+        return runStartNanos.containsKey(site)
+                && (runStartNanos.get(site) >= otherStartNanos
+                        || Math.max(faults.getLastCutNanos(site, otherSite), faults.getLastImpairedNanos(otherSite))
+                                >= otherStartNanos - MAX_AGE_NANOS);
     }
 
     /** Records that the workers of {@code site} can no longer tell whether its last commits followed a rewind. */

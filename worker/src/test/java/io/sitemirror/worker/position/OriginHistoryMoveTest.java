@@ -8,6 +8,7 @@ import io.sitemirror.worker.kafka.group.GroupRecord;
 import io.sitemirror.worker.position.session.ShardId;
 import io.sitemirror.worker.testing.SimulatedLog;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -35,6 +36,32 @@ class OriginHistoryMoveTest {
         mesh.sites.forEach(site -> site.feedValidatesEpoch = true);
         north.addPartition(PARTITION.topic());
         north.producedTopics.clear();
+    }
+
+    /** The replacement of the tail is longer than the tail when the group's coordinator answers again. */
+    @Test
+    void transactionThatWaitsForItsCoordinatorCommitsNoOffsetOfALostTail() {
+        produceRecords(20);
+        NumberedLog origin = north.findLog(PARTITION);
+        long divergenceOffset = origin.log.getEndOffset();
+        runConsumer(harbor, 10);
+        int tailEndIndex = produceRecords(20);
+        List<Long> translations = new ArrayList<>();
+        north.coordinator.listener = (commit, recordOffset, replacesOffset) -> translations.add(commit.offset());
+        // A new worker's transactions have a timeout of 12 s.
+        north.killWorkers();
+        north.restoreWorkers();
+        mesh.advanceSeconds(5);
+        north.coordinator.serviceTime = Duration.ofSeconds(9);
+        commitIndex(harbor, tailEndIndex);
+        mesh.advanceSeconds(2);
+
+        origin.log.truncate(divergenceOffset);
+        origin.appendRecords(40);
+        north.coordinator.serviceTime = Duration.ZERO;
+        mesh.advanceSeconds(20);
+
+        assertThat(translations).containsOnly(divergenceOffset);
     }
 
     @Test

@@ -201,7 +201,24 @@ final class PlanRunner implements WritePlanner {
         TrackedPosition position = write.position();
         return !position.removed
                 && position.group.getRecordOffset(position.index) == write.replacedRecordOffset()
-                && OffsetPlanner.mayWrite(position.group, position.index, view.select(position));
+                && OffsetPlanner.mayWrite(position.group, position.index, view.select(position))
+                && !(position.invalidated && isOutdated(write));
+    }
+
+    /**
+     * Returns whether the log is known to have lost records or its topic since {@code write} was planned. A pending lookup
+     * does not abort the transaction, because one follows every election.
+     */
+    private boolean isOutdated(Write write) {
+        TrackedPosition position = write.position();
+        OffsetPlan plan = OffsetPlanner.planOffset(position.group, position.index, view.select(position));
+        if (plan instanceof OffsetPlan.Prepare prepare && prepare.event() instanceof GroupEvent.LookupStarted) {
+            table.applyEvent(position.group, prepare.event());
+            plan = OffsetPlanner.planOffset(position.group, position.index, view.select(position));
+        }
+        return plan instanceof OffsetPlan.Commit commit
+                ? commit.translation().local().offset() < write.getOffset()
+                : !(plan instanceof OffsetPlan.Wait);
     }
 
     @Override
@@ -309,6 +326,7 @@ final class PlanRunner implements WritePlanner {
     }
 
     private @Nullable Write planPosition(TrackedPosition position) {
+        position.invalidated = false;
         Translation advance = advances.planAdvance(position);
         if (advance != null) {
             position.clamped = advance.local().isBeyondCopy();

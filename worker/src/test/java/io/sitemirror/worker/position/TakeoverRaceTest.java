@@ -1,6 +1,5 @@
 package io.sitemirror.worker.position;
 
-import static io.sitemirror.testing.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginPartition;
@@ -14,9 +13,8 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Open bugs that {@link PositionSimulation} has found around takeovers and deleted copies, as scripted histories. */
-class OpenTakeoverBugsTest {
-    private static final String SLUG = "rare-position-histories";
+/** Bugs that {@link PositionSimulation} has found around takeovers and deleted copies, as scripted histories. */
+class TakeoverRaceTest {
     private static final String GROUP = "billing";
     private static final OriginPartition PARTITION = new OriginPartition("north", "orders", 0);
 
@@ -30,7 +28,7 @@ class OpenTakeoverBugsTest {
         mesh.advanceSeconds(60);
         commitIndex(north, GROUP, 10);
         mesh.advanceSeconds(15);
-        assertThat(mesh.sites).map(OpenTakeoverBugsTest::fetchIndex).containsOnly(10);
+        assertThat(mesh.sites).map(TakeoverRaceTest::fetchIndex).containsOnly(10);
     }
 
     /** The state partition is on the brokers of the offsets partition, so P5 allows their failover and 2 s. */
@@ -80,10 +78,7 @@ class OpenTakeoverBugsTest {
             mesh.advanceSeconds(4);
         }
 
-        expectFailure(
-                SLUG,
-                "offsets past the end",
-                () -> assertThat(offsetsPastTheEnd).as("offsets past the end").isEmpty());
+        assertThat(offsetsPastTheEnd).as("offsets past the end").isEmpty();
     }
 
     /** East defers North's checkpoint because of its own recent commit, and its next snapshot is not due yet. */
