@@ -21,12 +21,16 @@ import org.jspecify.annotations.Nullable;
 final class SiteWatcher implements AutoCloseable {
     private static final String UNREACHABLE_PROBLEM = "site_unreachable";
     private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
-    /** A listing of all ACLs can have megabytes. */
-    private static final Duration ACL_INTERVAL = Duration.ofSeconds(5);
+    /** A listing of all ACLs can have megabytes, so the interval after one is this multiple of its duration, within the bounds. */
+    private static final int ACL_INTERVAL_FACTOR = 20;
+
+    private static final Duration MIN_ACL_INTERVAL = Duration.ofMillis(200);
+    private static final Duration MAX_ACL_INTERVAL = Duration.ofSeconds(5);
 
     private static final int PROBE_TIMEOUT_MS = 3_000;
 
     private final BackgroundThread thread;
+    private final BackgroundThread aclThread;
     private final Deployment deployment;
     private final String site;
     private final ProblemRegistry problems;
@@ -35,7 +39,7 @@ final class SiteWatcher implements AutoCloseable {
     private final BrokerSecurity security;
     private volatile @Nullable String refusal;
     private volatile boolean reachable;
-    private long aclCheckNanos = System.nanoTime();
+    private volatile boolean aclsListed = true;
 
     /** {@code onVerdict} runs whenever {@link #getRefusal} has changed. */
     SiteWatcher(Deployment deployment, String site, ProblemRegistry problems, Runnable onVerdict) {
@@ -48,6 +52,11 @@ final class SiteWatcher implements AutoCloseable {
         admin = deployment.getClients(site).createAdmin("gateway-watch");
         thread = new BackgroundThread("gateway-watch-" + site);
         thread.start(this::checkSite, this::reportFailure);
+        aclThread = new BackgroundThread("gateway-acls-" + site);
+        aclThread.start(this::checkAcls, failure -> {
+            aclsListed = false;
+            reportFailure(failure);
+        });
     }
 
     /** Returns why clients may not use the site, or null. A verdict lasts while the site does not answer. */
@@ -67,6 +76,7 @@ final class SiteWatcher implements AutoCloseable {
     @Override
     public void close() {
         thread.close();
+        aclThread.close();
         admin.close(Duration.ZERO);
         problems.clear(UNREACHABLE_PROBLEM, site);
         problems.clear(RouteSecurity.PROBLEM_KIND, site);
@@ -74,17 +84,25 @@ final class SiteWatcher implements AutoCloseable {
 
     private void checkSite() {
         reloadFiles();
-        if (System.nanoTime() - aclCheckNanos >= 0) {
-            applyVerdict(RouteSecurity.checkProperties(Map.of(site, getProperties())).stream()
-                    .findFirst()
-                    .or(() -> RouteSecurity.checkAcls(admin, site)));
-            aclCheckNanos = System.nanoTime() + ACL_INTERVAL.toNanos();
-        }
         TopicAdmin.getResult(admin.describeCluster(new DescribeClusterOptions().timeoutMs(PROBE_TIMEOUT_MS))
                 .clusterId());
-        reachable = true;
-        problems.clear(UNREACHABLE_PROBLEM, site);
+        if (aclsListed) {
+            reachable = true;
+            problems.clear(UNREACHABLE_PROBLEM, site);
+        }
         LockSupport.parkNanos(CHECK_INTERVAL.toNanos());
+    }
+
+    /** Kafka announces no change of an ACL, so one that names a host is not enforced until the next listing. */
+    private void checkAcls() {
+        long startNanos = System.nanoTime();
+        applyVerdict(RouteSecurity.checkProperties(Map.of(site, getProperties())).stream()
+                .findFirst()
+                .or(() -> RouteSecurity.checkAcls(admin, site)));
+        aclsListed = true;
+        long intervalNanos = ACL_INTERVAL_FACTOR * (System.nanoTime() - startNanos);
+        LockSupport.parkNanos(
+                Math.max(MIN_ACL_INTERVAL.toNanos(), Math.min(intervalNanos, MAX_ACL_INTERVAL.toNanos())));
     }
 
     private void reloadFiles() {
