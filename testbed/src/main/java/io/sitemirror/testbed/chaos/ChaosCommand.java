@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -178,7 +179,11 @@ public final class ChaosCommand implements Callable<Integer> {
             report.put("duration_s", experiment.getTimeMs() / 1e3);
         }
         if (gateways != null) {
-            AutomaticSwitches.reportSwitches(experiment, runner.getSiteFaults(), report);
+            AutomaticSwitches.reportSwitches(
+                    experiment,
+                    Stream.concat(runner.getSiteFaults().stream(), moves.getSiteFaults().stream())
+                            .toList(),
+                    report);
         }
         measurement.stop();
         measurement.reportLoad(report);

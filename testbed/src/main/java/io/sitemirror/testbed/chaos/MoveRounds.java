@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.CopyOnWriteArrayList;
 import picocli.CommandLine.Option;
 
 /** The options that select consumer moves, and the rounds in which all selected moves run concurrently. */
@@ -23,10 +24,16 @@ final class MoveRounds {
     @Option(names = "--no-moves", description = "Run none of them.")
     boolean disabled;
 
+    private final List<AutomaticSwitches.SiteFault> siteFaults = new CopyOnWriteArrayList<>();
     private int roundCount;
 
     boolean isEnabled() {
         return !disabled;
+    }
+
+    /** Returns the cuts of a whole site that the moves have made. */
+    List<AutomaticSwitches.SiteFault> getSiteFaults() {
+        return siteFaults;
     }
 
     int getCompletedCount() {
@@ -40,8 +47,12 @@ final class MoveRounds {
         Random random = new Random(new SplittableRandom(seed).nextLong() + roundCount);
         List<Integer> sites = new ArrayList<>(List.of(0, 1, 2));
         Collections.shuffle(sites, random);
-        SharedOutage outage = new SharedOutage(experiment, sites.get(0), sites.get(2), (int)
-                kinds.stream().filter(MoveKind::cutsLinks).count());
+        SharedOutage outage = new SharedOutage(
+                experiment,
+                sites.get(0),
+                sites.get(2),
+                (int) kinds.stream().filter(MoveKind::cutsLinks).count(),
+                siteFaults::add);
         List<ConcurrentSteps.Step> moves = new ArrayList<>();
         for (MoveKind kind : kinds) {
             long moveSeed = random.nextLong();

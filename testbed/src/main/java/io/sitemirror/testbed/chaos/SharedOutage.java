@@ -5,6 +5,7 @@ import io.sitemirror.testbed.bench.SiteFaults;
 import io.sitemirror.testbed.launcher.Testbed;
 import java.util.concurrent.BrokenBarrierException;
 import java.util.concurrent.CyclicBarrier;
+import java.util.function.Consumer;
 
 /** One outage of a site's links that concurrent moves share. Each stage begins when all of them wait for it or a later one. */
 final class SharedOutage {
@@ -20,10 +21,18 @@ final class SharedOutage {
     private final String site;
     private final String peer;
     private final CyclicBarrier barrier;
+    private final Consumer<AutomaticSwitches.SiteFault> onSiteFault;
     private volatile Stage stage = Stage.CONNECTED;
+    private long siteCutTimeMs;
 
-    SharedOutage(Experiment experiment, int site, int peer, int moveCount) {
+    SharedOutage(
+            Experiment experiment,
+            int site,
+            int peer,
+            int moveCount,
+            Consumer<AutomaticSwitches.SiteFault> onSiteFault) {
         this.experiment = experiment;
+        this.onSiteFault = onSiteFault;
         this.site = Testbed.SITES.get(site);
         this.peer = Testbed.SITES.get(peer);
         barrier = new CyclicBarrier(Math.max(1, moveCount), this::beginNextStage);
@@ -45,6 +54,9 @@ final class SharedOutage {
             experiment.printStep("Healing the links of " + site);
             new SiteFaults(experiment).healSite(site);
         }
+        if (stage == Stage.SITE_CUT) {
+            onSiteFault.accept(new AutomaticSwitches.SiteFault(site, siteCutTimeMs, System.currentTimeMillis()));
+        }
         stage = Stage.HEALED;
     }
 
@@ -62,6 +74,7 @@ final class SharedOutage {
             }
             case PATH_CUT -> {
                 experiment.printStep("Cutting all links of " + site);
+                siteCutTimeMs = System.currentTimeMillis();
                 new SiteFaults(experiment).cutSite(site);
                 stage = Stage.SITE_CUT;
             }
