@@ -57,7 +57,7 @@ public final class Gateway implements AutoCloseable {
         this.deployment = deployment;
         this.routeName = routeName;
         listeners = new Listeners(options, threadCount, Limits.DEFAULT, monitor);
-        memory = new GatewayMemory(deployment.createClients());
+        memory = new GatewayMemory(deployment, routeName);
         watcher = new RouteWatcher(routeName, deployment.createClients(), monitor.getProblems(), route -> {
             LOG.info("Following {}", route);
             latestRoute = route;

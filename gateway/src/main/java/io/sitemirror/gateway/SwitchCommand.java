@@ -6,12 +6,13 @@ import io.sitemirror.gateway.route.RouteSwitch;
 import io.sitemirror.gateway.site.Deployment;
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.config.RouteConfig;
-import io.sitemirror.worker.route.Route;
 import io.sitemirror.worker.route.RouteSecurity;
 import io.sitemirror.worker.status.Json;
 import io.sitemirror.worker.status.Problem;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.apache.kafka.clients.admin.Admin;
@@ -26,7 +27,7 @@ import picocli.CommandLine.Spec;
 final class SwitchCommand implements Callable<Integer> {
     private static final Duration READINESS_TIMEOUT = Duration.ofMinutes(5);
 
-    private record Report(String route, int generation, String activeSite) {}
+    private record Report(String route, int generation, String activeSite, List<String> warnings) {}
 
     @Spec
     private CommandSpec spec;
@@ -58,15 +59,17 @@ final class SwitchCommand implements Callable<Integer> {
                     "site " + site + " is not among the sites of route '" + route.getName() + "', " + config.sites());
         }
         requireAcceptedAcls(deployment, site);
-        Route result = new RouteSwitch(deployment, force ? null : READINESS_TIMEOUT)
+        RouteSwitch.Result result = new RouteSwitch(deployment, force ? null : READINESS_TIMEOUT)
                 .switchRoute(route.getName(), site, config.slots());
-        spec.commandLine()
-                .getOut()
-                .println(
-                        json
-                                ? new String(Json.encode(new Report(result.name(), result.generation(), site)), UTF_8)
-                                : "Generation " + result.generation() + " of route " + result.name() + " is at " + site
-                                        + ".");
+        Report report = new Report(route.getName(), result.route().generation(), site, result.warnings());
+        PrintWriter output = spec.commandLine().getOut();
+        if (json) {
+            output.println(new String(Json.encode(report), UTF_8));
+        } else {
+            output.println(
+                    "Generation " + report.generation() + " of route " + report.route() + " is at " + site + ".");
+            report.warnings().forEach(output::println);
+        }
         return 0;
     }
 

@@ -198,7 +198,7 @@ final class FetchHandler {
             if (rewindPosition != FetchRun.NO_REWIND
                     && context.site()
                             .resets()
-                            .addReset(clientId, new TopicPartition(topic, partition.partition()), rewindPosition)) {
+                            .prepareReset(clientId, new TopicPartition(topic, partition.partition()), rewindPosition)) {
                 outOfRangePartitions.add(key);
                 setError(result, Errors.OFFSET_OUT_OF_RANGE);
             } else if (progress.reader.isAt(log, position)) {
@@ -216,7 +216,7 @@ final class FetchHandler {
                     outOfRangePartitions.remove(local.topicPartition());
                 }
                 if (read.reader().isOutOfRange()) {
-                    if (!read.reader().hasDelivered()) {
+                    if (read.reader().needsEarliestReset()) {
                         outOfRangePartitions.add(local.topicPartition());
                         context.site()
                                 .clientPositions()

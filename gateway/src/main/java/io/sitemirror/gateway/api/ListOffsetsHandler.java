@@ -67,6 +67,9 @@ final class ListOffsetsHandler {
                 Long resetPosition = findResetPosition(request, topic.name(), partition, log);
                 if (error != null) {
                     result.setErrorCode(error.code());
+                } else if (partition.timestamp() == ListOffsetsRequest.LATEST_TIMESTAMP
+                        && !context.site().resets().isLoaded()) {
+                    result.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code());
                 } else if (resetPosition != null) {
                     result.setOffset(resetPosition);
                 } else if (log == null && context.brokerId() == SessionContext.ANY_BROKER) {

@@ -11,6 +11,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Reports why partitions are not served. Thread-safe. */
 final class LookupFailures {
+    /** A client's position is beyond the end of its origin. */
+    static final class BeyondOriginException extends KafkaException {
+        private static final long serialVersionUID = 1;
+
+        final long endOffset;
+
+        BeyondOriginException(PartitionLog log, long position, long endOffset) {
+            super("The position " + position + " is beyond the end of its origin " + log
+                    + ", which may have been recreated or restored");
+            this.endOffset = endOffset;
+        }
+    }
+
     private LookupFailures() {}
 
     /** Also refreshes the metadata if the cause can be a leader change. */
@@ -45,8 +58,7 @@ final class LookupFailures {
             SessionContext context, PartitionLog log, long position) {
         return context.site().lookup().findLocalPosition(log, position).thenApply(local -> {
             if (local.kind() == LocalPosition.Kind.BEYOND && !log.isCopy()) {
-                throw new KafkaException("The position " + position + " is beyond the end of its origin " + log
-                        + ", which may have been recreated or restored");
+                throw new BeyondOriginException(log, position, local.offset());
             }
             return local;
         });

@@ -1,8 +1,10 @@
 package io.sitemirror.gateway.api;
 
+import io.sitemirror.gateway.api.LookupFailures.BeyondOriginException;
 import io.sitemirror.gateway.log.FetchCursor;
 import io.sitemirror.gateway.log.LocalPosition;
 import io.sitemirror.gateway.log.PartitionLog;
+import io.sitemirror.gateway.transport.Failures;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +23,9 @@ final class PartitionReader {
     private boolean followsFailure;
     private long retryTimeNanos;
 
+    /** The origin's end when the position was found beyond it. The consumer has received no record from there on. */
+    private volatile long maxLocalOffset;
+
     /** {@code previous} is the connection's last reader of the partition. */
     PartitionReader(SessionContext context, PartitionLog log, long position, @Nullable PartitionReader previous) {
         delivered = previous != null && previous.delivered;
@@ -28,7 +33,14 @@ final class PartitionReader {
         this.context = context;
         this.log = log;
         initialPosition = position;
-        lookup = LookupFailures.findClientPosition(context, log, position);
+        maxLocalOffset = previous != null && previous.initialPosition == position && previous.hasEpochOf(log)
+                ? previous.maxLocalOffset
+                : Long.MAX_VALUE;
+        lookup = LookupFailures.findClientPosition(context, log, position).whenComplete((local, failure) -> {
+            if (failure != null && Failures.unwrap(failure) instanceof BeyondOriginException beyond) {
+                maxLocalOffset = Math.min(maxLocalOffset, beyond.endOffset);
+            }
+        });
     }
 
     PartitionLog getLog() {
@@ -59,12 +71,17 @@ final class PartitionReader {
         return followsFailure;
     }
 
-    /** Returns whether the lookup has found that the records at the position were deleted. */
+    /** Returns whether the records at the position were deleted, or those before it were replaced. */
     boolean isOutOfRange() {
         return cursor == null
                 && lookup.isDone()
                 && !lookup.isCompletedExceptionally()
-                && lookup.join().kind() == LocalPosition.Kind.DELETED;
+                && (lookup.join().kind() == LocalPosition.Kind.DELETED || passesReplacedRecords());
+    }
+
+    /** Returns whether the reset of a position that {@linkplain #isOutOfRange is out of range} must pass no record. */
+    boolean needsEarliestReset() {
+        return !delivered || passesReplacedRecords();
     }
 
     /** Returns null until the lookup has found a position in or beyond the log, and after a failure. */
@@ -86,13 +103,17 @@ final class PartitionReader {
         retryTimeNanos = System.nanoTime() + RETRY_DELAY_NANOS;
     }
 
-    /** Returns whether a fetch of the partition has succeeded on this connection. */
-    boolean hasDelivered() {
-        return delivered;
-    }
-
     void markDelivered() {
         delivered = true;
         followsFailure = false;
+    }
+
+    /** An origin only grows within a leader epoch, so one that was behind the position was restored, and has written it again. */
+    private boolean passesReplacedRecords() {
+        return lookup.join().offset() > maxLocalOffset;
+    }
+
+    private boolean hasEpochOf(PartitionLog other) {
+        return log.getPartition().equals(other.getPartition()) && log.getLeaderEpoch() == other.getLeaderEpoch();
     }
 }

@@ -9,9 +9,7 @@ import io.sitemirror.worker.kafka.KafkaClients;
 import io.sitemirror.worker.route.FormerMembers;
 import io.sitemirror.worker.route.Route;
 import io.sitemirror.worker.route.SiteSlots;
-import io.sitemirror.worker.route.SmallTopic;
 import io.sitemirror.worker.status.ProblemRegistry;
-import io.sitemirror.worker.topic.admin.InternalTopics;
 import io.sitemirror.worker.topic.admin.TopicAppender;
 import java.io.IOException;
 import java.time.Duration;
@@ -30,6 +28,9 @@ public final class RouteSwitch {
     /** A dark site delays a switch by this much. */
     private static final Duration OPTIONAL_SITE_TIMEOUT = Duration.ofSeconds(1);
 
+    /** The stored generation, and what its site may lack of the sites that did not answer. */
+    public record Result(Route route, List<String> warnings) {}
+
     private final Deployment deployment;
     private final @Nullable Duration readinessTimeout;
     private final Map<String, KafkaClients> clientsBySite;
@@ -46,12 +47,12 @@ public final class RouteSwitch {
     }
 
     /**
-     * Stores the next generation at {@code targetSite} and at every other reachable site, and returns it.
+     * Stores the next generation at {@code targetSite} and at every other reachable site.
      *
      * @param slotCount applies only if the route does not exist
      * @throws IOException if the target is unreachable or not ready, or another site is unreachable and the numbering would change
      */
-    public Route switchRoute(String name, String targetSite, int slotCount) throws IOException, InterruptedException {
+    public Result switchRoute(String name, String targetSite, int slotCount) throws IOException, InterruptedException {
         List<String> sites = deployment.getSharedConfig().getAllOrigins();
         Route route = new Route(
                 name,
@@ -76,7 +77,7 @@ public final class RouteSwitch {
                     if (latest != null
                             && !latest.activeSite().equals(route.activeSite())
                             && reachableSites.contains(latest.activeSite())) {
-                        awaitTarget(route.activeSite());
+                        awaitTarget(latest, route.activeSite());
                         route = latest.createSuccessor(route.activeSite(), sites, System.currentTimeMillis());
                     }
                     break;
@@ -92,13 +93,36 @@ public final class RouteSwitch {
             }
         }
         storeAtSites(route, reachableSites);
-        return route;
+        return new Result(route, describeStrandedRecords(route.activeSite(), reachableSites));
     }
 
-    private void awaitTarget(String site) throws IOException, InterruptedException {
-        List<String> failures = readinessTimeout == null
-                ? List.of()
-                : SiteReadiness.awaitReadiness(deployment.getConfig(site), site, readinessTimeout);
+    private List<String> describeStrandedRecords(String site, List<String> reachableSites) throws InterruptedException {
+        List<String> unreachableSites = clientsBySite.keySet().stream()
+                .filter(origin -> !reachableSites.contains(origin))
+                .toList();
+        if (unreachableSites.isEmpty()) {
+            return List.of();
+        }
+        try (SiteReadiness readiness = new SiteReadiness(deployment.getConfig(site), site)) {
+            return readiness.describeStrandedRecords(unreachableSites);
+        } catch (IOException e) {
+            return List.of("The workers of " + site + " cannot be asked what they lack of " + unreachableSites + ": "
+                    + e.getMessage());
+        }
+    }
+
+    private void awaitTarget(Route current, String site) throws IOException, InterruptedException {
+        if (readinessTimeout == null) {
+            return;
+        }
+        List<String> failures;
+        Admin admin = getClients(current.activeSite()).createAdmin("switch");
+        try (SiteReadiness readiness = new SiteReadiness(deployment.getConfig(site), site)) {
+            failures = readiness.awaitReadiness(
+                    readinessTimeout, groupIds -> FormerMembers.selectRouteGroups(admin, current, groupIds));
+        } finally {
+            admin.close(Duration.ZERO);
+        }
         if (!failures.isEmpty()) {
             throw new IOException("Site " + site + " is not ready: " + String.join(" ", failures)
                     + " With --force, the clients move now and can repeat more records.");
@@ -124,14 +148,8 @@ public final class RouteSwitch {
     }
 
     private void storeRoute(String site, Route route) {
-        KafkaClients clients = getClients(site);
-        Admin admin = clients.createAdmin("switch");
-        try (InternalTopics topics = new InternalTopics(admin, deployment.observeConfig(site), new ProblemRegistry())) {
-            new SmallTopic(Route.TOPIC, clients, topics)
-                    .appendRecords(List.of(new TopicAppender.Entry(route.encodeKey(), route.encodeValue())));
-        } finally {
-            admin.close(Duration.ZERO);
-        }
+        deployment.appendRecords(
+                site, Route.TOPIC, List.of(new TopicAppender.Entry(route.encodeKey(), route.encodeValue())));
     }
 
     private KafkaClients getClients(String site) {

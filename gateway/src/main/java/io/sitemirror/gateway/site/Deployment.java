@@ -6,10 +6,14 @@ import io.sitemirror.worker.config.ConfigReloader;
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.kafka.KafkaClients;
 import io.sitemirror.worker.route.RouteSecurity;
+import io.sitemirror.worker.route.SmallTopic;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.status.Problem;
 import io.sitemirror.worker.status.ProblemRegistry;
+import io.sitemirror.worker.topic.admin.InternalTopics;
+import io.sitemirror.worker.topic.admin.TopicAppender;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import org.apache.kafka.clients.admin.Admin;
 
 /** The configuration file as each site reads it, with that site's secrets, because a gateway connects to several. Thread-safe. */
 public final class Deployment {
@@ -79,6 +84,16 @@ public final class Deployment {
 
     public ObservableValue<MirrorConfig> observeConfig(String site) {
         return loadSite(site).config;
+    }
+
+    /** Appends to a {@link SmallTopic} of {@code site}, and blocks until that is done. */
+    public void appendRecords(String site, String topic, List<TopicAppender.Entry> entries) {
+        Admin admin = getClients(site).createAdmin("gateway");
+        try (InternalTopics topics = new InternalTopics(admin, observeConfig(site), new ProblemRegistry())) {
+            new SmallTopic(topic, getClients(site), topics).appendRecords(entries);
+        } finally {
+            admin.close(Duration.ZERO);
+        }
     }
 
     /** Returns why gateways refuse the Kafka properties of the sites in use. */

@@ -9,20 +9,22 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** What a gateway has observed across the generations of its route. None of it is stored. Thread-safe. */
+/** What a gateway has observed across the generations of its route. Only the resets are stored. Thread-safe. */
 public final class GatewayMemory implements AutoCloseable {
-    /** A site whose histories have not been read by then counts as unreachable. */
-    private static final Duration LOAD_TIMEOUT = Duration.ofSeconds(3);
+    /** A site whose topics have not been read by then counts as unreachable. */
+    static final Duration LOAD_TIMEOUT = Duration.ofSeconds(3);
 
     private final MemberRegistry members = new MemberRegistry(System::nanoTime);
-    private final PendingResets resets = new PendingResets();
     private final Map<String, TopicTail> tails = new HashMap<>();
     private final Set<String> unrestoredSites = ConcurrentHashMap.newKeySet();
     private final long startNanos = System.nanoTime();
     private final HistoryWitness witness;
+    private final ResetTopic resets;
 
-    /** Starts reading the histories of all sites. */
-    public GatewayMemory(Map<String, KafkaClients> clientsBySite) {
+    /** Starts reading the histories and the resets of all sites. */
+    public GatewayMemory(Deployment deployment, String routeName) {
+        Map<String, KafkaClients> clientsBySite = deployment.createClients();
+        resets = new ResetTopic(deployment, routeName);
         witness = new HistoryWitness(clientsBySite.keySet());
         clientsBySite.forEach((site, clients) -> {
             HistoryWitness.Reader reader = witness.createReader(site);
@@ -38,7 +40,7 @@ public final class GatewayMemory implements AutoCloseable {
     }
 
     PendingResets getResets() {
-        return resets;
+        return resets.getResets();
     }
 
     HistoryWitness getWitness() {
@@ -64,5 +66,6 @@ public final class GatewayMemory implements AutoCloseable {
     @Override
     public void close() {
         tails.values().forEach(TopicTail::close);
+        resets.close();
     }
 }

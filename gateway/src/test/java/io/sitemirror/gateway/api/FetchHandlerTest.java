@@ -4,14 +4,20 @@ import static io.sitemirror.gateway.api.SimulatedSite.COPY_PARTITION;
 import static io.sitemirror.gateway.api.SimulatedSite.ORIGIN_PARTITION;
 import static io.sitemirror.gateway.testing.SimulatedLog.toPosition;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import io.sitemirror.gateway.numbering.VirtualOffsets;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,11 +52,34 @@ class FetchHandlerTest {
                 .hasSize(2);
     }
 
-    private List<List<Long>> fetchOffsets(FetchPartition... partitions) throws Exception {
+    /** The origin is restored from a memory snapshot, and continues its leader epoch. */
+    @Test
+    void positionThatWasBeyondItsOriginIsResetToTheLogStartOnceTheOriginHasPassedIt() throws Exception {
+        fetchOffsets(origin);
+        origin.setFetchOffset(toPosition(5));
+        assertThat(fetchOffsets(origin)).containsExactly(List.of());
+
+        site.origin.appendRecords(10);
+        await().pollInSameThread().until(() -> {
+            FetchResponseData.PartitionData result = fetchPartitions(origin).get(0);
+            assertThat(result.records().sizeInBytes()).isZero();
+            return result.errorCode() == Errors.OFFSET_OUT_OF_RANGE.code();
+        });
+        ListOffsetsRequestData request = SampleRequests.createListOffsets(ORIGIN_PARTITION);
+        request.topics().get(0).partitions().get(0).setTimestamp(ListOffsetsRequest.LATEST_TIMESTAMP);
+        ListOffsetsResponseData response = SimulatedSite.callSession(session, request, 7);
+        assertThat(response.topics().get(0).partitions().get(0).offset()).isEqualTo(VirtualOffsets.BEGINNING);
+    }
+
+    private List<FetchResponseData.PartitionData> fetchPartitions(FetchPartition... partitions) throws Exception {
         FetchTopic topic = new FetchTopic().setTopic("orders").setPartitions(List.of(partitions));
         FetchResponseData response =
                 SimulatedSite.callSession(session, new FetchRequestData().setTopics(List.of(topic)), 12);
-        return response.responses().get(0).partitions().stream()
+        return response.responses().get(0).partitions();
+    }
+
+    private List<List<Long>> fetchOffsets(FetchPartition... partitions) throws Exception {
+        return fetchPartitions(partitions).stream()
                 .map(partition -> {
                     List<Long> offsets = new ArrayList<>();
                     ((MemoryRecords) partition.records()).records().forEach(record -> offsets.add(record.offset()));

@@ -6,6 +6,9 @@ import static io.sitemirror.gateway.testing.SimulatedLog.toPosition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.gateway.numbering.VirtualOffsets;
+import io.sitemirror.gateway.site.PendingResets;
+import java.time.Duration;
+import java.util.Collections;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -95,6 +98,49 @@ class OffsetCommitHandlerTest extends GroupScenario {
     }
 
     @Test
+    void resetOutlastsItsGateway() throws Exception {
+        passLostTail().close();
+        site.reloadResets();
+        ClientSession reader = openReader();
+        assertThat(listLatestOffset(reader)).isEqualTo(toPosition(104));
+
+        long position = readToEnd(reader, toPosition(104));
+        Collections.reverse(site.storedResets);
+        site.reloadResets();
+        assertThat(listLatestOffset(openReader())).isEqualTo(position);
+    }
+
+    @Test
+    void latestOffsetIsUnknownUntilTheStoredResetsAreLoaded() throws Exception {
+        site.resetsLoaded = false;
+        assertThat(listLatestOffset(openReader())).isEqualTo(-1);
+    }
+
+    @Test
+    void consumerIsNotResetUntilItsResetIsStored() throws Exception {
+        site.resetsWritable = false;
+        site.storeCopyOffset(4);
+        replaceTail();
+        ClientSession reader = openReader();
+        long position = readToEnd(reader, IN_REPLACEMENT);
+        commitPosition(position);
+        for (int attempt = 0; attempt < 5; attempt++) {
+            site.resetsWritable = attempt > 2;
+            site.resetTimeMs += 60_000;
+            assertThat(Errors.forCode(fetchRecords(reader, position).errorCode()))
+                    .isEqualTo(attempt < 4 ? Errors.NONE : Errors.OFFSET_OUT_OF_RANGE);
+        }
+        assertThat(site.getCopyOffset()).isEqualTo(4);
+    }
+
+    @Test
+    void resetOfAConsumerThatNeverReturnsExpires() throws Exception {
+        passLostTail().close();
+        site.resetTimeMs += Duration.ofDays(1).toMillis();
+        assertThat(listLatestOffset(openReader())).isEqualTo(VirtualOffsets.encodeOffset(0, 1, 116));
+    }
+
+    @Test
     void resetReplacesTheLogStartOnlyOnItsOwnConnection() throws Exception {
         ClientSession reader = passLostTail();
 
@@ -132,6 +178,9 @@ class OffsetCommitHandlerTest extends GroupScenario {
         commitPosition(position);
 
         assertThat(site.getCopyOffset()).isEqualTo(4);
+        // The other consumer's fetch has ended the stored reset.
+        fetchRecords(passing, position);
+        site.resetTimeMs += PendingResets.PROPAGATION_DELAY_MS;
         assertThat(fetchRecords(complete, position).errorCode()).isZero();
         assertThat(fetchRecords(passing, position).errorCode()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE.code());
     }
@@ -195,6 +244,8 @@ class OffsetCommitHandlerTest extends GroupScenario {
         long position = readToEnd(reader, IN_REPLACEMENT);
         assertThat(commitPosition(position)).isEqualTo(Errors.NONE);
         assertThat(site.getCopyOffset()).isEqualTo(4);
+        assertThat(fetchRecords(reader, position).errorCode()).isZero();
+        site.resetTimeMs += PendingResets.PROPAGATION_DELAY_MS;
         assertThat(fetchRecords(reader, position).errorCode()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE.code());
         return reader;
     }

@@ -111,7 +111,8 @@ final class SimulatedSite implements BrokerChannel, Workers, LogAccess {
     final List<ApiMessage> requests = new ArrayList<>();
     final List<ByteBuf> responseBuffers = new ArrayList<>();
     final MemberRegistry members = new MemberRegistry(() -> this.memberTimeNanos);
-    final PendingResets resets = new PendingResets();
+    final List<PendingResets.Reset> storedResets = new ArrayList<>();
+    PendingResets resets = createResets();
     final ClientPositions clientPositions = new ClientPositions();
     final GroupStart.Builder group = GroupStart.newBuilder();
 
@@ -128,6 +129,9 @@ final class SimulatedSite implements BrokerChannel, Workers, LogAccess {
     short maxCommitVersion = 10;
     long memberTimeNanos;
     long ageMs = 60_000;
+    long resetTimeMs;
+    boolean resetsLoaded = true;
+    boolean resetsWritable = true;
     Errors consumerGroupError = Errors.GROUP_ID_NOT_FOUND;
     Errors fetchError = Errors.NONE;
     boolean reversesFetchResponses;
@@ -145,6 +149,30 @@ final class SimulatedSite implements BrokerChannel, Workers, LogAccess {
 
     void refreshMetadata() {
         partitions.applyMetadata(describeTopics(new MetadataRequestData().setTopics(null)));
+    }
+
+    /** Gives later sessions the resets of a gateway that has just started. */
+    void reloadResets() {
+        resets = createResets();
+        storedResets.forEach(resets::applyReset);
+    }
+
+    private PendingResets createResets() {
+        PendingResets.Store store = new PendingResets.Store() {
+            @Override
+            public void writeReset(PendingResets.Reset reset) {
+                if (resetsWritable) {
+                    storedResets.add(reset);
+                    resets.applyReset(reset);
+                }
+            }
+
+            @Override
+            public boolean isLoaded() {
+                return resetsLoaded;
+            }
+        };
+        return new PendingResets(store, () -> resetTimeMs);
     }
 
     MemberMetadata createMemberMetadata() {

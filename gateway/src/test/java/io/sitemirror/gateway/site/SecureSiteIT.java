@@ -328,7 +328,17 @@ class SecureSiteIT {
                 new SearchingLookup(brokers),
                 SecureSiteIT::answerQuery,
                 new MemberRegistry(System::nanoTime),
-                new PendingResets(),
+                new PendingResets(
+                        new PendingResets.Store() {
+                            @Override
+                            public void writeReset(PendingResets.Reset reset) {}
+
+                            @Override
+                            public boolean isLoaded() {
+                                return true;
+                            }
+                        },
+                        System::currentTimeMillis),
                 new ClientPositions(),
                 System.nanoTime());
         consumerPort = FreePorts.findRange(2 * LISTENER_PORT_COUNT);

@@ -2,6 +2,7 @@ package io.sitemirror.testbed.gateway;
 
 import static io.sitemirror.testbed.launcher.Testbed.HARBOR;
 import static io.sitemirror.testbed.launcher.Testbed.NORTH;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -279,6 +280,39 @@ class GatewayFaultsIT {
     }
 
     @Test
+    void plannedSwitchIsRefusedOnlyForAConflictOfItsOwnGroups() throws Exception {
+        try (GatewayFixture fixture = new GatewayFixture(testbed, "conflict")) {
+            fixture.awaitCopy(HARBOR, "north.conflict", fixture.writeDirectly(NORTH, 30));
+            testbed.cutSite(NORTH);
+            for (String site : List.of(NORTH, HARBOR)) {
+                try (var consumer = createConsumer(testbed.getBootstrapServers(site), "conflict")) {
+                    consumer.subscribe(List.of(site.equals(NORTH) ? "conflict" : "north.conflict"));
+                    await().atMost(GatewayFixture.TIMEOUT)
+                            .pollInSameThread()
+                            .until(() -> !consumer.poll(Duration.ofMillis(100)).isEmpty());
+                    consumer.commitSync();
+                }
+            }
+            testbed.healSite(NORTH);
+            await().atMost(GatewayFixture.TIMEOUT)
+                    .until(() -> testbed.fetchWorkerPage(HARBOR, 0, "/status")
+                            .filter(page -> new String(page, UTF_8).contains("position_conflict"))
+                            .isPresent());
+            try (var member = createConsumer(fixture.getConsumerAddress(), "conflict")) {
+                member.subscribe(List.of("conflict"));
+                await().atMost(GatewayFixture.TIMEOUT).pollInSameThread().until(() -> {
+                    member.poll(Duration.ofMillis(100));
+                    return !member.assignment().isEmpty();
+                });
+                assertThatThrownBy(() -> fixture.storeRoute(HARBOR, GatewayFixture.TIMEOUT))
+                        .hasMessageContaining("groups conflict have positions that conflict");
+            }
+            assertThat(fixture.storeRoute(HARBOR, GatewayFixture.TIMEOUT).activeSite())
+                    .isEqualTo(HARBOR);
+        }
+    }
+
+    @Test
     void runningGroupsReadANewOriginFromItsStart() throws Exception {
         try (GatewayFixture fixture = new GatewayFixture(testbed, "extended")) {
             fixture.startClients();
@@ -452,6 +486,23 @@ class GatewayFaultsIT {
                             .isPresent());
             readExactlyOnce(fixture, testbed.getBootstrapServers(HARBOR), "none");
         }
+    }
+
+    private static KafkaConsumer<String, String> createConsumer(String bootstrapServers, String groupId) {
+        return new KafkaConsumer<>(
+                Map.of(
+                        "bootstrap.servers",
+                        bootstrapServers,
+                        "group.id",
+                        groupId,
+                        "auto.offset.reset",
+                        "earliest",
+                        "enable.auto.commit",
+                        false,
+                        "max.poll.records",
+                        2),
+                new StringDeserializer(),
+                new StringDeserializer());
     }
 
     /** Runs the group until it has received as many values as were written since the previous call. */

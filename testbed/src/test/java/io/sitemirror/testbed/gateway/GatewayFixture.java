@@ -199,7 +199,9 @@ final class GatewayFixture implements AutoCloseable {
 
     /** Like {@link #switchRoute}, without waiting for the gateways and the groups. */
     Route storeRoute(String site, Duration readinessTimeout) throws Exception {
-        return new RouteSwitch(deployment, readinessTimeout).switchRoute(name, site, SiteSlots.DEFAULT_SLOT_COUNT);
+        return new RouteSwitch(deployment, readinessTimeout)
+                .switchRoute(name, site, SiteSlots.DEFAULT_SLOT_COUNT)
+                .route();
     }
 
     /** Waits until a direct consumer of a local topic has read {@code values}. */

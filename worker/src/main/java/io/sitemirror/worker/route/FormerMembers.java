@@ -1,5 +1,7 @@
 package io.sitemirror.worker.route;
 
+import io.sitemirror.worker.topic.admin.TopicAdmin;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -13,6 +15,7 @@ import org.apache.kafka.clients.admin.RemoveMembersFromConsumerGroupOptions;
 import org.apache.kafka.common.GroupState;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.errors.GroupIdNotFoundException;
 import org.apache.kafka.common.errors.InterruptException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,9 +51,7 @@ public final class FormerMembers {
                 try {
                     Collection<MemberDescription> members =
                             entry.getValue().get().members();
-                    if (!members.isEmpty()
-                            && members.stream()
-                                    .allMatch(member -> member.clientId().endsWith(tagClientId("", route)))) {
+                    if (!members.isEmpty() && members.stream().allMatch(member -> isRouteMember(member, route))) {
                         removals.put(
                                 entry.getKey(),
                                 admin.removeMembersFromConsumerGroup(
@@ -73,6 +74,30 @@ public final class FormerMembers {
         } catch (InterruptedException e) {
             throw new InterruptException(e);
         }
+    }
+
+    /**
+     * Returns those of {@code groupIds} that have a member of the route at the site of {@code admin}.
+     *
+     * @throws KafkaException if that is unknown for one of them
+     */
+    public static List<String> selectRouteGroups(Admin admin, Route route, List<String> groupIds) {
+        List<String> routeGroupIds = new ArrayList<>();
+        admin.describeConsumerGroups(groupIds).describedGroups().forEach((groupId, description) -> {
+            try {
+                if (TopicAdmin.getResult(description).members().stream()
+                        .anyMatch(member -> isRouteMember(member, route))) {
+                    routeGroupIds.add(groupId);
+                }
+            } catch (GroupIdNotFoundException e) {
+                LOG.debug("Group '{}' has no members", groupId);
+            }
+        });
+        return routeGroupIds.stream().sorted().toList();
+    }
+
+    private static boolean isRouteMember(MemberDescription member, Route route) {
+        return member.clientId().endsWith(tagClientId("", route));
     }
 
     private static void logFailure(String groupId, Route route, Exception failure) {
