@@ -15,6 +15,29 @@ final class BatchMapper {
 
     private static final int COORDINATE_BYTES = OriginHeader.SIZE - 1;
 
+    /** Records of one origin topic and leader epoch, whose origin offsets exceed their local ones by {@code originShift}. */
+    private record Run(long startOffset, Uuid topicId, int originEpoch, long originShift) {
+        /** {@code index} is that of an origin header's coordinates. */
+        static Run read(ByteBuffer payload, int index, long localOffset) {
+            return new Run(
+                    localOffset,
+                    new Uuid(payload.getLong(index), payload.getLong(index + 8)),
+                    payload.getInt(index + 16),
+                    payload.getLong(index + 20) - localOffset);
+        }
+
+        boolean includes(ByteBuffer payload, int index, long localOffset) {
+            return payload.getLong(index + 20) - localOffset == originShift
+                    && payload.getInt(index + 16) == originEpoch
+                    && payload.getLong(index) == topicId.getMostSignificantBits()
+                    && payload.getLong(index + 8) == topicId.getLeastSignificantBits();
+        }
+
+        long encodeOffset(PartitionLog log, long localOffset) {
+            return log.encodeOffset(localOffset, topicId, originEpoch, localOffset + originShift);
+        }
+    }
+
     private BatchMapper() {}
 
     /**
@@ -100,28 +123,44 @@ final class BatchMapper {
 
     private static List<OffsetRange> walkRecords(PartitionLog log, RecordWalker records, long baseOffset, int epoch) {
         List<OffsetRange> ranges = new ArrayList<>(1);
-        long startOffset = -1;
+        ByteBuffer payload = records.getPayload();
+        Run run = null;
         long endOffset = -1;
-        long shift = 0;
         while (records.advance()) {
             long localOffset = baseOffset + records.getOffsetDelta();
-            long recordShift = readVirtualOffset(log, records, localOffset) - localOffset;
-            if (startOffset < 0 || recordShift != shift) {
-                if (startOffset >= 0) {
-                    if (localOffset + recordShift < endOffset + shift) {
-                        throw UnmappedRecordException.createForDecrease(log, localOffset);
-                    }
-                    ranges.add(new OffsetRange(startOffset, startOffset + shift, endOffset - startOffset, epoch));
+            if (!endsWithOriginHeader(records)) {
+                throw new UnmappedRecordException(
+                        log, localOffset, false, "its last header is not " + OriginHeader.KEY);
+            }
+            int index = records.getEndIndex() - COORDINATE_BYTES;
+            if (run == null || !run.includes(payload, index, localOffset)) {
+                if (run != null) {
+                    addRanges(log, run, run.startOffset(), endOffset, epoch, ranges);
                 }
-                startOffset = localOffset;
-                shift = recordShift;
+                run = Run.read(payload, index, localOffset);
             }
             endOffset = localOffset + 1;
         }
-        if (startOffset >= 0) {
-            ranges.add(new OffsetRange(startOffset, startOffset + shift, endOffset - startOffset, epoch));
+        if (run != null) {
+            addRanges(log, run, run.startOffset(), endOffset, epoch, ranges);
         }
         return ranges;
+    }
+
+    /** Incarnations never decrease in a log, so offsets of a run have that of its ends if those are equal. */
+    private static void addRanges(
+            PartitionLog log, Run run, long startOffset, long endOffset, int epoch, List<OffsetRange> ranges) {
+        long virtualOffset = run.encodeOffset(log, startOffset);
+        long count = endOffset - startOffset;
+        if (count > 1 && run.encodeOffset(log, endOffset - 1) != virtualOffset + count - 1) {
+            addRanges(log, run, startOffset, startOffset + count / 2, epoch, ranges);
+            addRanges(log, run, startOffset + count / 2, endOffset, epoch, ranges);
+        } else if (!ranges.isEmpty()
+                && virtualOffset < ranges.get(ranges.size() - 1).getVirtualEnd()) {
+            throw UnmappedRecordException.createForDecrease(log, startOffset);
+        } else {
+            ranges.add(new OffsetRange(startOffset, virtualOffset, count, epoch));
+        }
     }
 
     /** The origin header is a copied record's last bytes, so its key and value need not be parsed. */
@@ -129,16 +168,6 @@ final class BatchMapper {
         int prefixIndex = record.getEndIndex() - COORDINATE_BYTES - HEADER_PREFIX.limit();
         return prefixIndex >= record.getKeyIndex()
                 && record.getPayload().slice(prefixIndex, HEADER_PREFIX.limit()).equals(HEADER_PREFIX);
-    }
-
-    private static long readVirtualOffset(PartitionLog log, RecordWalker record, long localOffset) {
-        ByteBuffer payload = record.getPayload();
-        int index = record.getEndIndex() - COORDINATE_BYTES;
-        if (!endsWithOriginHeader(record)) {
-            throw new UnmappedRecordException(log, localOffset, false, "its last header is not " + OriginHeader.KEY);
-        }
-        Uuid topicId = new Uuid(payload.getLong(index), payload.getLong(index + 8));
-        return log.encodeOffset(localOffset, topicId, payload.getInt(index + 16), payload.getLong(index + 20));
     }
 
     private static ByteBuffer encodeHeaderPrefix() {

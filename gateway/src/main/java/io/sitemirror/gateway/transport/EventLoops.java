@@ -194,10 +194,10 @@ public final class EventLoops implements AutoCloseable {
             InetSocketAddress peer,
             FrameDecoder decoder,
             ChannelHandler handler) {
+        RecvByteBufAllocator readSizes = handler instanceof ClientConnection ? REQUEST_READ_SIZES : RESPONSE_READ_SIZES;
         channel.config()
                 .setAllocator(allocator)
-                .setRecvByteBufAllocator(
-                        handler instanceof ClientConnection ? REQUEST_READ_SIZES : RESPONSE_READ_SIZES);
+                .setRecvByteBufAllocator(tls == null ? decoder.readIntoFrames(readSizes) : readSizes);
         channel.config().setConnectTimeoutMillis(CONNECT_TIMEOUT_MS);
         channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
         if (tls != null) {

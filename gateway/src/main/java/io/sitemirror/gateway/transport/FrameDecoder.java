@@ -1,9 +1,12 @@
 package io.sitemirror.gateway.transport;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.RecvByteBufAllocator;
+import io.netty.util.UncheckedBooleanSupplier;
 import io.sitemirror.gateway.monitoring.CloseReason;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
@@ -29,6 +32,7 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
     private int lengthByteCount;
     private int frameLength;
     private @Nullable Frame partialFrame;
+    private @Nullable ByteBuf readTarget;
     private long completedFrameCount;
     private boolean paused;
     private boolean awaitingBudget;
@@ -41,6 +45,11 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
     /** A frame of {@link #MIN_BUDGETED_BYTES} or more waits until {@code admission} returns true. */
     void setLargeFrameAdmission(BooleanSupplier admission) {
         largeFrameAdmission = admission;
+    }
+
+    /** Returns {@code sizes}, changed to read the rest of a frame into that frame. No handler may precede this decoder then. */
+    RecvByteBufAllocator readIntoFrames(RecvByteBufAllocator sizes) {
+        return () -> new FrameReadHandle(sizes.newHandle());
     }
 
     /** Returns the index of the frame whose rest the peer has yet to send, or -1. */
@@ -58,8 +67,17 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
-        inputs.add((ByteBuf) message);
-        decodeInputs(context);
+        ByteBuf input = (ByteBuf) message;
+        Frame frame = partialFrame;
+        if (input == readTarget && frame != null) {
+            readTarget = null;
+            frame.getContent().writerIndex(frame.getContent().writerIndex() + input.readableBytes());
+            input.release();
+            deliverIfComplete(context, frame);
+        } else {
+            inputs.add(input);
+            decodeInputs(context);
+        }
     }
 
     @Override
@@ -122,7 +140,11 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
         }
         ByteBuf content = frame.getContent();
         content.writeBytes(input, Math.min(input.readableBytes(), content.writableBytes()));
-        if (!content.isWritable()) {
+        deliverIfComplete(context, frame);
+    }
+
+    private void deliverIfComplete(ChannelHandlerContext context, Frame frame) {
+        if (!frame.getContent().isWritable()) {
             deliverFrame(context, frame);
         }
     }
@@ -150,5 +172,29 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
 
     private void updateAutoRead(Channel channel) {
         channel.config().setAutoRead(!paused && !awaitingBudget);
+    }
+
+    @SuppressWarnings("deprecation") // Netty's allocators return only the deprecated type of handle.
+    private final class FrameReadHandle extends RecvByteBufAllocator.DelegatingHandle
+            implements RecvByteBufAllocator.ExtendedHandle {
+        FrameReadHandle(RecvByteBufAllocator.Handle delegate) {
+            super(delegate);
+        }
+
+        @Override
+        public ByteBuf allocate(ByteBufAllocator allocator) {
+            ByteBuf content = partialFrame == null || !inputs.isEmpty() ? null : partialFrame.getContent();
+            ByteBuf target = content == null
+                    ? null
+                    : content.retainedSlice(content.writerIndex(), content.writableBytes())
+                            .clear();
+            readTarget = target;
+            return target == null ? super.allocate(allocator) : target;
+        }
+
+        @Override
+        public boolean continueReading(UncheckedBooleanSupplier maybeMoreData) {
+            return ((RecvByteBufAllocator.ExtendedHandle) delegate()).continueReading(maybeMoreData);
+        }
     }
 }
