@@ -19,7 +19,8 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 
 /**
  * Writes to the active site's own topics. An idempotent producer keeps its ID across switches, so the brokers see it with
- * two more fields: the site that allocated it, and the route's generation.
+ * two more fields: the site that allocated it, and the generation in which the route has arrived at the active site. A switch to the
+ * active site keeps that, so the brokers still recognize the retries that it causes.
  */
 final class ProduceHandler {
     /** Every cluster allocates IDs from 0, so an ID that moves could match another producer's sequence numbers. */
@@ -72,7 +73,7 @@ final class ProduceHandler {
                 && RecordBatches.hasCurrentFormat(batch)
                 && RecordBatches.getProducerId(batch) >= 0
                 && RecordBatches.hasValidChecksum(batch)) {
-            long generationBits = (context.route().generation() & GENERATION_MASK) << GENERATION_SHIFT;
+            long generationBits = (context.route().arrivalGeneration() & GENERATION_MASK) << GENERATION_SHIFT;
             RecordBatches.setProducerId(batch, RecordBatches.getProducerId(batch) | generationBits);
         }
     }

@@ -198,7 +198,7 @@ class ClientSessionTest {
     }
 
     @Test
-    void producerIdNamesItsSiteAndGeneration() throws Exception {
+    void producerIdNamesItsSiteAndTheArrivalGeneration() throws Exception {
         InitProducerIdResponseData id =
                 callSession(producerSession, new InitProducerIdRequestData().setTransactionalId(null), 4);
         assertThat(id.producerId()).isEqualTo(2L << 56 | 9);

@@ -99,7 +99,8 @@ final class SimulatedSite implements BrokerChannel, Workers, LogAccess {
     static final int COPY_PARTITION = 0;
     static final int ORIGIN_PARTITION = 1;
     static final TopicPartition LOCAL_COPY = new TopicPartition("north.orders", 0);
-    static final Route ROUTE = new Route("default", 3, "east", new SiteSlots(7, List.of("north", "east", "harbor")), 0);
+    static final Route ROUTE =
+            new Route("default", 4, "east", new SiteSlots(7, List.of("north", "east", "harbor")), 0, 3);
 
     private static final ScheduledExecutorService EXECUTOR =
             new DefaultEventExecutor(new DefaultThreadFactory("session", true));

@@ -13,8 +13,10 @@ import org.jspecify.annotations.Nullable;
  * @param generation counts the switches, from 1
  * @param decisionTimeMs the wall-clock time of the switch, raised above that of the generation that it replaced; 0 for a
  *     new route. It orders switches that did not see each other.
+ * @param arrivalGeneration the generation since which the route has been at {@code activeSite}
  */
-public record Route(String name, int generation, String activeSite, SiteSlots slots, long decisionTimeMs) {
+public record Route(
+        String name, int generation, String activeSite, SiteSlots slots, long decisionTimeMs, int arrivalGeneration) {
     /** The compacted topic of each site. Every generation has its own key, so a late write replaces no later one. */
     public static final String TOPIC = "__sitemirror.routes";
 
@@ -34,6 +36,11 @@ public record Route(String name, int generation, String activeSite, SiteSlots sl
         }
     }
 
+    /** Creates a generation in which the route has just arrived at {@code activeSite}. */
+    public Route(String name, int generation, String activeSite, SiteSlots slots, long decisionTimeMs) {
+        this(name, generation, activeSite, slots, decisionTimeMs, generation);
+    }
+
     /** Returns the first generation of a route of {@code config}, which every switch replaces. */
     public static Route createInitial(String name, MirrorConfig config) {
         RouteConfig route = config.getRoute(name);
@@ -43,7 +50,12 @@ public record Route(String name, int generation, String activeSite, SiteSlots sl
     /** Returns the next generation, in which the new sites among {@code configuredSites} have slots too. */
     public Route createSuccessor(String site, List<String> configuredSites, long nowMs) {
         return new Route(
-                name, generation + 1, site, slots.addSites(configuredSites), Math.max(nowMs, decisionTimeMs + 1));
+                name,
+                generation + 1,
+                site,
+                slots.addSites(configuredSites),
+                Math.max(nowMs, decisionTimeMs + 1),
+                site.equals(activeSite) ? arrivalGeneration : generation + 1);
     }
 
     /** Returns whether this generation replaces {@code other}. */
@@ -65,9 +77,10 @@ public record Route(String name, int generation, String activeSite, SiteSlots sl
         return ELECTION_KEY_PREFIX + encodeKey();
     }
 
-    /** Returns {@code SLOT_COUNT SITE SITE ...}. */
+    /** Returns {@code ARRIVAL_GENERATION SLOT_COUNT SITE SITE ...}. */
     public byte[] encodeValue() {
-        return (slots.slotCount() + " " + String.join(" ", slots.sites())).getBytes(StandardCharsets.UTF_8);
+        return (arrivalGeneration + " " + slots.slotCount() + " " + String.join(" ", slots.sites()))
+                .getBytes(StandardCharsets.UTF_8);
     }
 
     /**
@@ -85,8 +98,17 @@ public record Route(String name, int generation, String activeSite, SiteSlots sl
             throw new IllegalArgumentException("The key '" + keyText + "' in " + TOPIC + " does not have 5 fields");
         }
         List<String> fields = List.of(new String(value, StandardCharsets.UTF_8).split(" ", -1));
-        SiteSlots slots = new SiteSlots(Integer.parseInt(fields.get(0)), fields.subList(1, fields.size()));
+        if (fields.size() < 3) {
+            throw new IllegalArgumentException(
+                    "The value of '" + keyText + "' in " + TOPIC + " has fewer than 3 fields");
+        }
+        SiteSlots slots = new SiteSlots(Integer.parseInt(fields.get(1)), fields.subList(2, fields.size()));
         return new Route(
-                keyFields[1], Integer.parseInt(keyFields[2]), keyFields[3], slots, Long.parseLong(keyFields[4]));
+                keyFields[1],
+                Integer.parseInt(keyFields[2]),
+                keyFields[3],
+                slots,
+                Long.parseLong(keyFields[4]),
+                Integer.parseInt(fields.get(0)));
     }
 }

@@ -23,13 +23,23 @@ class RouteTest {
         Route route = INITIAL.createSuccessor("harbor", SITES, 1_234);
 
         assertThat(route.encodeKey()).isEqualTo("v1/default/2/harbor/1234");
-        assertThat(route.encodeValue()).asString(UTF_8).isEqualTo("7 north east harbor");
+        assertThat(route.encodeValue()).asString(UTF_8).isEqualTo("2 7 north east harbor");
         assertThat(Route.decodeRecord(route.encodeKey().getBytes(UTF_8), route.encodeValue()))
                 .isEqualTo(route);
         assertThat(Route.decodeRecord("v2/default".getBytes(UTF_8), route.encodeValue()))
                 .isNull();
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> Route.decodeRecord("v1/default/2".getBytes(UTF_8), route.encodeValue()));
+    }
+
+    @Test
+    void switchToTheActiveSiteKeepsTheArrivalGeneration() {
+        Route confirmed = INITIAL.createSuccessor("north", SITES, 1).createSuccessor("north", SITES, 2);
+        assertThat(Route.decodeRecord(confirmed.encodeKey().getBytes(UTF_8), confirmed.encodeValue()))
+                .returns(3, Route::generation)
+                .returns(2, Route::arrivalGeneration);
+        assertThat(confirmed.createSuccessor("east", SITES, 3).arrivalGeneration())
+                .isEqualTo(4);
     }
 
     @Test
