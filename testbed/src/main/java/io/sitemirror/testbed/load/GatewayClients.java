@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.apache.commons.lang3.exception.ExceptionUtils;
@@ -34,8 +36,7 @@ import org.jspecify.annotations.Nullable;
 public final class GatewayClients implements AutoCloseable {
     public static final String TOPIC = "gateway-orders";
 
-    /** A starting KIP-848 member uses much CPU time, so hundreds that start at once starve the brokers that they wait for. */
-    private static final long GROUP_START_INTERVAL_MS = 200;
+    private static final long GROUP_START_INTERVAL_MS = 100;
 
     private static final int VALUE_BYTES = 100;
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(1);
@@ -53,7 +54,11 @@ public final class GatewayClients implements AutoCloseable {
      *
      * @param groupSize the members of each group, which is also the partition count
      */
-    public record Options(int groupCount, int groupSize, int recordsPerSecond, List<Protocol> protocols) {}
+    public record Options(int groupCount, int groupSize, int recordsPerSecond, List<Protocol> protocols) {
+        Protocol getProtocol(int groupIndex) {
+            return protocols.get(groupIndex % protocols.size());
+        }
+    }
 
     private final ClientThreads threads = new ClientThreads();
     private final List<String> subscribedGroups = new ArrayList<>();
@@ -61,6 +66,11 @@ public final class GatewayClients implements AutoCloseable {
     private final GatewayHistory history;
     private final RunClock clock;
     private final KafkaProducer<byte[], byte[]> producer;
+
+    /** Both threads of a KIP-848 member spin until its first heartbeat is answered, so these members join singly, and first. */
+    private final Semaphore joinPermit = new Semaphore(1, true);
+
+    private final CountDownLatch pendingJoins;
     private final AtomicInteger sentCount = new AtomicInteger();
     private final AtomicInteger completedCount = new AtomicInteger();
     private volatile boolean writing = true;
@@ -77,9 +87,12 @@ public final class GatewayClients implements AutoCloseable {
                 new ByteArraySerializer(),
                 new ByteArraySerializer());
         threads.startThread("gateway-producer", this::writeRecords);
+        pendingJoins = new CountDownLatch(options.groupSize()
+                * (int) IntStream.range(0, options.groupCount())
+                        .filter(groupIndex -> options.getProtocol(groupIndex) == Protocol.KIP_848)
+                        .count());
         for (int groupIndex = 0; groupIndex < options.groupCount(); groupIndex++) {
-            Protocol protocol =
-                    options.protocols().get(groupIndex % options.protocols().size());
+            Protocol protocol = options.getProtocol(groupIndex);
             String groupId = "gateway-" + protocol.name().toLowerCase(Locale.ROOT) + "-" + groupIndex;
             GatewayHistory.Group group = history.addGroup(groupId);
             if (protocol != Protocol.ASSIGN) {
@@ -88,8 +101,11 @@ public final class GatewayClients implements AutoCloseable {
             long delayMs = groupIndex * GROUP_START_INTERVAL_MS;
             IntStream.range(0, options.groupSize())
                     .forEach(memberIndex -> threads.startThread(groupId + "-" + memberIndex, () -> {
-                        Thread.sleep(delayMs);
-                        runMember(createConsumer(consumerServers, groupId, protocol, memberIndex), group);
+                        if (protocol != Protocol.KIP_848) {
+                            pendingJoins.await();
+                            Thread.sleep(delayMs);
+                        }
+                        runMember(createConsumer(consumerServers, groupId, protocol, memberIndex), protocol, group);
                     }));
         }
     }
@@ -200,22 +216,44 @@ public final class GatewayClients implements AutoCloseable {
         return consumer;
     }
 
-    private void runMember(KafkaConsumer<byte[], byte[]> consumer, GatewayHistory.Group group) {
+    private void runMember(KafkaConsumer<byte[], byte[]> consumer, Protocol protocol, GatewayHistory.Group group)
+            throws InterruptedException {
         try {
+            if (protocol == Protocol.KIP_848) {
+                joinGroup(consumer, group);
+            }
             while (!closed) {
-                for (ConsumerRecord<byte[], byte[]> record : consumer.poll(Duration.ofMillis(500))) {
-                    group.recordDelivery(
-                            record.partition() % SiteSlots.DEFAULT_SLOT_COUNT,
-                            record.partition() / SiteSlots.DEFAULT_SLOT_COUNT,
-                            decodeSequence(record.value()),
-                            clock.getTimeMs());
-                }
+                pollRecords(consumer, Duration.ofMillis(500), group);
             }
         } catch (IllegalStateException e) {
             // The command prints only the message, which does not tell a fault of the client from one of the gateway.
             throw new IllegalStateException(ExceptionUtils.getStackTrace(e), e);
         } finally {
             consumer.close(CloseOptions.timeout(CLOSE_TIMEOUT));
+        }
+    }
+
+    private void joinGroup(KafkaConsumer<byte[], byte[]> consumer, GatewayHistory.Group group)
+            throws InterruptedException {
+        joinPermit.acquire();
+        try {
+            while (!closed && consumer.groupMetadata().generationId() <= 0) {
+                pollRecords(consumer, Duration.ZERO, group);
+                Thread.sleep(10);
+            }
+        } finally {
+            joinPermit.release();
+            pendingJoins.countDown();
+        }
+    }
+
+    private void pollRecords(KafkaConsumer<byte[], byte[]> consumer, Duration timeout, GatewayHistory.Group group) {
+        for (ConsumerRecord<byte[], byte[]> record : consumer.poll(timeout)) {
+            group.recordDelivery(
+                    record.partition() % SiteSlots.DEFAULT_SLOT_COUNT,
+                    record.partition() / SiteSlots.DEFAULT_SLOT_COUNT,
+                    decodeSequence(record.value()),
+                    clock.getTimeMs());
         }
     }
 
