@@ -36,6 +36,7 @@ import io.sitemirror.worker.status.WorkerReporter;
 import io.sitemirror.worker.status.WorkerSample;
 import io.sitemirror.worker.topic.TopicCatalog;
 import io.sitemirror.worker.topic.admin.InternalTopics;
+import io.sitemirror.worker.topic.admin.TopicAdmin;
 import io.sitemirror.worker.topic.catalog.CatalogStore;
 import io.sitemirror.worker.topic.reconcile.TopicManager;
 import io.sitemirror.worker.verify.DigestPrefixAuditor;
@@ -141,6 +142,7 @@ final class Worker {
                 new MirrorMakerAdopter(
                         admin, clients, origin -> config.get().migration().getConnector(origin, site)),
                 retention::getLimits,
+                (origin, compacted) -> DigestService.findCompactedTopics(transport, membership, origin, compacted),
                 problems));
         SharedServices shared = new SharedServices(
                 config,
@@ -298,6 +300,7 @@ final class Worker {
                         site,
                         config,
                         shared.clients(),
+                        new TopicAdmin(shared.admin(), shared.clients()),
                         transport,
                         membership,
                         shared.catalog(),

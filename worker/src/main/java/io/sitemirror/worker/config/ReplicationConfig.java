@@ -44,12 +44,22 @@ public record ReplicationConfig(
         @Setting(
                 description = "How much longer it keeps, and does not compact, the records that another site lacks.",
                 defaultValue = "24h")
-        Duration peerRetention) {
+        Duration peerRetention,
+
+        @Setting(
+                description =
+                        "Without the Delete ACL, a copy keeps all records until a disk with one of its replicas has less free space than this. The brokers then expire them. With 100, they always do.",
+                defaultValue = "25")
+        int minFreeDiskPercent) {
     private static final int MAX_SHARDS = 4096;
 
     public ReplicationConfig {
         if (shards < 1 || shards > MAX_SHARDS) {
             throw new IllegalArgumentException("'shards' must be between 1 and " + MAX_SHARDS + ", found " + shards);
+        }
+        if (minFreeDiskPercent < 0 || minFreeDiskPercent > 100) {
+            throw new IllegalArgumentException(
+                    "'min-free-disk-percent' must be between 0 and 100, found " + minFreeDiskPercent);
         }
         if (factor < 0 || factor > Short.MAX_VALUE) {
             throw new IllegalArgumentException(

@@ -19,7 +19,7 @@ import org.apache.kafka.common.Uuid;
 /** Converts a {@link CopyRequest} to and from its Protobuf message. */
 public final class CopyCodec {
     /** Far above the segments of an offset map. */
-    private static final int MAX_SEGMENT_COUNT = 256;
+    static final int MAX_SEGMENT_COUNT = 256;
 
     private CopyCodec() {}
 
@@ -37,20 +37,18 @@ public final class CopyCodec {
                 options.getInquiredSite().isEmpty()
                         ? null
                         : new CopyRequest.Inquiry(options.getInquiringSite(), options.getInquiredSite()),
-                options.hasAuditedOffset() ? options.getAuditedOffset() : -1);
+                options.getAudit());
     }
 
     static CopyOptions encodeOptions(CopyRequest request) {
         CopyOptions.Builder options = CopyOptions.newBuilder()
                 .setAcceptsCompaction(request.acceptsCompaction())
                 .setAcceptsGap(request.acceptsGap())
-                .setFollow(request.follow());
+                .setFollow(request.follow())
+                .setAudit(request.audit());
         if (request.inquiry() != null) {
             options.setInquiringSite(request.inquiry().target())
                     .setInquiredSite(request.inquiry().peer());
-        }
-        if (request.auditedOffset() >= 0) {
-            options.setAuditedOffset(request.auditedOffset());
         }
         encodeTarget(request.target(), options);
         encodeOrigin(request.origin(), options);
@@ -118,6 +116,11 @@ public final class CopyCodec {
             ends.add(decodePoint(end));
         }
         HistoryPosition recordEnd = decodePoint(options.getLastRecordEnd());
+        PayloadReader.checkRange("epoch end count", options.getEpochEndsCount(), MAX_SEGMENT_COUNT);
+        List<OriginPosition> epochEnds = new ArrayList<>();
+        for (FeedPosition end : options.getEpochEndsList()) {
+            epochEnds.add(decodePosition(recordEnd.topicId(), end));
+        }
         boolean hasRecord = options.hasLastRecord() && !ends.isEmpty();
         return new TargetCopy(
                 ends,
@@ -131,11 +134,13 @@ public final class CopyCodec {
                 decodeHistory(options.getHistory()),
                 options.getDeclinedRecordsList().stream()
                         .map(record -> RecordFingerprint.fromProto(topicId, record))
-                        .toList());
+                        .toList(),
+                epochEnds);
     }
 
     private static void encodeTarget(TargetCopy target, CopyOptions.Builder options) {
         target.segmentEnds().forEach(end -> options.addSegmentEnds(encodePoint(end)));
+        target.epochEnds().forEach(end -> options.addEpochEnds(encodePosition(end)));
         target.declinedRecords().forEach(record -> options.addDeclinedRecords(record.toProto()));
         options.setSegmentStartOffset(target.segmentStartOffset())
                 .setSegmentHasRecord(target.segmentHasRecord())
@@ -160,11 +165,13 @@ public final class CopyCodec {
                 options.hasOriginLeaderEpoch()
                         ? new OriginState.Successor(options.getOriginLeaderEpoch(), options.getOriginOffset(), record)
                         : null,
-                options.hasNewTopicId() ? TopicIds.fromProto(options.getNewTopicId()) : null);
+                options.hasNewTopicId() ? TopicIds.fromProto(options.getNewTopicId()) : null,
+                options.getOriginServes());
     }
 
     private static void encodeOrigin(OriginState origin, CopyOptions.Builder options) {
-        options.setOriginVerdict(CopyOptions.Verdict.valueOf(origin.verdict().name()));
+        options.setOriginVerdict(CopyOptions.Verdict.valueOf(origin.verdict().name()))
+                .setOriginServes(origin.serves());
         if (origin.start() != null) {
             options.setOriginStart(encodePoint(origin.start()));
         }

@@ -13,8 +13,7 @@ import org.jspecify.annotations.Nullable;
  *     precedes those.
  * @param follow whether the stream continues when the peer's copy grows
  * @param inquiry if present, the answer says only whether the peer has such records that the origin lacks
- * @param auditedOffset unless it is -1, the answer says only whether the peer has a lost tail beyond this origin offset
- *     that the target has passed
+ * @param audit whether the answer has only {@link CopyStart#lastRecords}
  */
 public record CopyRequest(
         OriginPosition position,
@@ -24,28 +23,28 @@ public record CopyRequest(
         boolean acceptsGap,
         boolean follow,
         @Nullable Inquiry inquiry,
-        long auditedOffset) {
+        boolean audit) {
     /** The origin forwards the request of {@code target} to {@code peer}, because those two are not connected. */
     public record Inquiry(String target, String peer) {}
 
     public CopyRequest(OriginPosition position, TargetCopy target, OriginState origin, boolean acceptsCompaction) {
-        this(position, target, origin, acceptsCompaction, true, false, null, -1);
+        this(position, target, origin, acceptsCompaction, true, false, null, false);
     }
 
-    public CopyRequest asAudit(long originOffset) {
-        return new CopyRequest(position, target, origin, acceptsCompaction, acceptsGap, false, null, originOffset);
+    public CopyRequest asAudit() {
+        return new CopyRequest(position, target, origin, acceptsCompaction, acceptsGap, false, null, true);
     }
 
     public CopyRequest asInquiry(String targetSite, String peer) {
         return new CopyRequest(
-                position, target, origin, acceptsCompaction, acceptsGap, false, new Inquiry(targetSite, peer), -1);
+                position, target, origin, acceptsCompaction, acceptsGap, false, new Inquiry(targetSite, peer), false);
     }
 
     public CopyRequest withoutGap() {
-        return new CopyRequest(position, target, origin, acceptsCompaction, false, follow, inquiry, -1);
+        return new CopyRequest(position, target, origin, acceptsCompaction, false, follow, inquiry, false);
     }
 
     public CopyRequest withFollow() {
-        return new CopyRequest(position, target, origin, acceptsCompaction, acceptsGap, true, inquiry, -1);
+        return new CopyRequest(position, target, origin, acceptsCompaction, acceptsGap, true, inquiry, false);
     }
 }

@@ -1,8 +1,11 @@
 package io.sitemirror.worker.feed;
 
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.kafka.TopicIds;
 import io.sitemirror.worker.proto.FeedEvent;
 import java.net.ProtocolException;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,9 +13,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param restart where another topic or history starts, or null if the stream continues the target's
  * @param lossEnd the end of the offsets that follow, which neither the origin nor the peer can send; or null
+ * @param lastRecords the last record of each segment that the target may lack, in answer to an audit
  */
 public record CopyStart(
-        @Nullable OriginPosition restart, @Nullable OriginPosition lossEnd) {
+        @Nullable OriginPosition restart, @Nullable OriginPosition lossEnd, List<RecordFingerprint> lastRecords) {
+    public CopyStart(@Nullable OriginPosition restart, @Nullable OriginPosition lossEnd) {
+        this(restart, lossEnd, List.of());
+    }
+
     /** Decodes the answer to a request for the records after {@code position}. */
     static CopyStart fromProto(FeedEvent.CopyFound message, OriginPosition position) throws ProtocolException {
         OriginPosition restart = message.hasRestart()
@@ -24,7 +32,13 @@ public record CopyStart(
         if (lossEnd != null && lossEnd.offset() <= start.offset()) {
             throw new ProtocolException("A peer's loss ends at " + lossEnd + ", expected an offset after " + start);
         }
-        return new CopyStart(restart, lossEnd);
+        PayloadReader.checkRange("last record count", message.getLastRecordsCount(), CopyCodec.MAX_SEGMENT_COUNT);
+        List<RecordFingerprint> lastRecords = new ArrayList<>();
+        for (FeedEvent.CopyFound.SegmentRecord last : message.getLastRecordsList()) {
+            PayloadReader.checkRange("offset", last.getRecord().getOffset(), FeedProtocol.MAX_OFFSET);
+            lastRecords.add(RecordFingerprint.fromProto(TopicIds.fromProto(last.getTopicId()), last.getRecord()));
+        }
+        return new CopyStart(restart, lossEnd, lastRecords);
     }
 
     public FeedEvent.CopyFound toProto() {
@@ -35,6 +49,9 @@ public record CopyStart(
         if (lossEnd != null) {
             message.setLossEnd(CopyCodec.encodePosition(lossEnd));
         }
+        lastRecords.forEach(last -> message.addLastRecordsBuilder()
+                .setTopicId(TopicIds.toProto(last.coordinates().topicId()))
+                .setRecord(last.toProto()));
         return message.build();
     }
 

@@ -128,7 +128,7 @@ final class InboundCopyStream extends InboundStream implements CopySubscription 
 
     @Override
     void handleEvent(FeedEvent event) throws ProtocolException {
-        if (event.hasCopyFound() && !found && !ended && request.inquiry() == null && request.auditedOffset() < 0) {
+        if (event.hasCopyFound() && !found && !ended && request.inquiry() == null) {
             found = true;
             stallCount = 0;
             CopyStart start = CopyStart.fromProto(event.getCopyFound(), request.position());

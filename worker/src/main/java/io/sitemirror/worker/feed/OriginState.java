@@ -10,12 +10,14 @@ import org.jspecify.annotations.Nullable;
  * @param start where the origin continues after deleted offsets or starts its topic, or null
  * @param successor how the origin continues in a new leader epoch, or null. Only records that it has lost are then requested.
  * @param newTopicId the ID of the origin's topic, if the target's copy has not reached that topic
+ * @param serves whether the origin has accepted the target's subscription on its current connection
  */
 public record OriginState(
         Verdict verdict,
         @Nullable OriginPosition start,
         @Nullable Successor successor,
-        @Nullable Uuid newTopicId) {
+        @Nullable Uuid newTopicId,
+        boolean serves) {
     /** The origin's answer to the target's position. */
     public enum Verdict {
         NONE,

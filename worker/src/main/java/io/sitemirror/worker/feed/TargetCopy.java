@@ -1,5 +1,6 @@
 package io.sitemirror.worker.feed;
 
+import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.history.HistoryEntry;
 import io.sitemirror.worker.history.HistoryPosition;
 import io.sitemirror.worker.history.OriginHistory;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param startsAtEarliest whether a copy without a record must get all records
  * @param minLeaderEpoch an earlier segment may hold records with a lower leader epoch after the copy's position
  * @param declinedRecords the first record of each restart whose stream had only records that the copy holds
+ * @param epochEnds the end of the records of each leader epoch in the segment of {@code lastRecord}, as far as the map has it
  */
 public record TargetCopy(
         List<HistoryPosition> segmentEnds,
@@ -30,7 +32,8 @@ public record TargetCopy(
         boolean startsAtEarliest,
         int minLeaderEpoch,
         OriginHistory history,
-        List<RecordFingerprint> declinedRecords) {
+        List<RecordFingerprint> declinedRecords,
+        List<OriginPosition> epochEnds) {
     /** Describes a copy whose stream has not started. */
     public static TargetCopy createEmpty(boolean startsAtEarliest) {
         return new TargetCopy(
@@ -43,6 +46,7 @@ public record TargetCopy(
                 startsAtEarliest,
                 -1,
                 OriginHistory.EMPTY,
+                List.of(),
                 List.of());
     }
 

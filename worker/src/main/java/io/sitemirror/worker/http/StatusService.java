@@ -31,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,8 @@ public final class StatusService {
     private static final StatusRequest<Connections> CONNECTIONS_REQUEST = new StatusRequest<>(3, Connections.class);
     private static final Duration WORKER_TIMEOUT = Duration.ofMillis(800);
     private static final Duration PEER_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration MAX_CONFIRMATION_AGE = Duration.ofSeconds(2);
     private static final Duration MAX_PEER_RESPONSE_AGE = Duration.ofSeconds(1);
 
     record Connections(@JsonSetter(nulls = Nulls.AS_EMPTY) Set<String> sites) {}
@@ -64,6 +67,9 @@ public final class StatusService {
     private final Transport transport;
     private final Membership membership;
     private final WorkerReporter reporter;
+
+    /** Completes with the time at which the group coordinator has answered. */
+    private @Nullable CompletableFuture<Long> confirmation;
 
     public StatusService(
             String site,
@@ -147,6 +153,9 @@ public final class StatusService {
     Readiness assessReadiness(List<String> ignoredSites, Set<Readiness.Condition> acceptedConditions) {
         SiteStatus status = collectSiteStatus().join();
         Readiness readiness = new Readiness(status, ignoredSites, acceptedConditions);
+        if (readiness.getFailures().isEmpty() && !hasRecentConfirmation()) {
+            readiness.addUnansweredBrokers();
+        }
         if (readiness.hasPresumedDarkSites()) {
             List<String> connectedPeers = status.peers().stream()
                     .filter(peer -> peer.connectionCount() > 0)
@@ -158,6 +167,24 @@ public final class StatusService {
                     .forEach(peer -> readiness.checkPeerConnections(peer, getConnectedSites(peer)));
         }
         return readiness;
+    }
+
+    /** Idle copies and positions stay current without a broker, so only an answer of one shows that the cluster runs. */
+    private boolean hasRecentConfirmation() {
+        CompletableFuture<Long> latest;
+        synchronized (this) {
+            long nowNanos = System.nanoTime();
+            if (confirmation == null
+                    || (confirmation.isDone() && nowNanos - confirmation.join() > MAX_CONFIRMATION_AGE.toNanos())) {
+                CompletableFuture<Long> requested = new CompletableFuture<>();
+                membership.confirmAssignment(Runnable::run, assignment -> requested.complete(System.nanoTime()));
+                confirmation = requested;
+            }
+            latest = confirmation;
+        }
+        return latest.thenApply(unused -> true)
+                .completeOnTimeout(false, CONFIRMATION_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
     }
 
     private Connections listConnections() {

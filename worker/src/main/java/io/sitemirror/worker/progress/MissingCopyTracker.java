@@ -126,7 +126,9 @@ public final class MissingCopyTracker {
             if (exportsKnown) {
                 exportsKnownMs = nowMs;
             }
-            if (exportsKnown && missingCount == 0) {
+            // The sinks report a copy up to a maintenance interval after the catalog has it.
+            int copiedCount = catalog.get().countExportedPartitions(flow.origin());
+            if (exportsKnown && missingCount == 0 && copiedCount <= flow.sitePartitionCount()) {
                 return flow;
             }
             CatchUpStatus catchUp = flow.catchUp();
@@ -149,7 +151,7 @@ public final class MissingCopyTracker {
                                     catchUp.laggingPartitionCount() + missingCount,
                                     Math.min(catchUp.unchangedMs(), nowMs - changeMs),
                                     catchUp.joiningPartitionCount()),
-                    flow.sitePartitionCount() + missingCount);
+                    Math.max(flow.sitePartitionCount(), copiedCount) + missingCount);
         }
     }
 }

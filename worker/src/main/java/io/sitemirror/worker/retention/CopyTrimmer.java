@@ -19,6 +19,7 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.InterruptException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -157,8 +158,23 @@ final class CopyTrimmer {
         tryStep(
                 origin,
                 () -> limits.putAll(new FallbackLimits(context)
-                        .computeLimits(deniedCopies, boundaries, createFailureHandler(origin))));
+                        .computeLimits(
+                                selectCopiesOnFullDisks(deniedCopies), boundaries, createFailureHandler(origin))));
         return limits;
+    }
+
+    /** A limit also applies while no worker can lift it, so it is only the alternative to a full disk. */
+    private List<RemoteTopic> selectCopiesOnFullDisks(List<RemoteTopic> copies) {
+        int minFreePercent = context.config().get().replication().minFreeDiskPercent();
+        if (copies.isEmpty()) {
+            return copies;
+        }
+        try {
+            Set<String> names = context.admin().findTopicsOnFullDisks(minFreePercent);
+            return copies.stream().filter(copy -> names.contains(copy.name())).toList();
+        } catch (AuthorizationException e) {
+            return copies;
+        }
     }
 
     /** Records still arrive if only the path to their origin is cut. A failure is expected, because the origin may be dark. */

@@ -78,8 +78,9 @@ final class RecordDeleter {
                 .report(
                         "copy_deletion_denied",
                         origin,
-                        ("The workers of site %s may not delete records of %d copies, such as %s. These follow their"
-                                        + " origins only through retention limits, which also apply while no worker runs.")
+                        ("The workers of site %s may not delete records of %d copies, such as %s. These keep what their"
+                                        + " origins delete, until a disk has less than replication.min-free-disk-percent free."
+                                        + " Retention limits then apply, also while no worker runs.")
                                 .formatted(context.site(), names.size(), Collections.min(names)),
                         "Grant the workers Delete on the topic prefix '" + origin + ".'."));
     }

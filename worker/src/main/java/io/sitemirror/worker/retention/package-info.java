@@ -11,7 +11,8 @@
  * {@code retention.ms} from the time at which the site learned of their replacement. If the origin has
  * {@code retention.bytes} or is a repartition topic, they also go once the origin has deleted as many later ones.
  *
- * <p>Without the Delete ACL, the leader derives temporary limits in each round, with which the brokers delete the same
+ * <p>Without the Delete ACL, a copy keeps its records while its disks have {@code replication.min-free-disk-percent}
+ * free. Below that, the leader derives temporary limits in each round, with which the brokers delete the same
  * records. {@code retention.ms} is the age of the oldest record to keep, but at least the origin's limit or 7 days,
  * whichever is less, plus an eighth or an hour. {@code retention.bytes} is twice the larger of the origin's limit and
  * the estimated size to keep, plus 256 MiB.

@@ -14,6 +14,8 @@ import io.sitemirror.worker.offsetsync.map.OffsetRange;
 import io.sitemirror.worker.offsetsync.map.Segment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Derives from a copy's offset map what its peers must know to continue it. */
@@ -59,7 +61,23 @@ final class CopyRequests {
                 startsAtEarliest,
                 findMinLeaderEpoch(map),
                 history,
-                declinedRecords);
+                declinedRecords,
+                listEpochEnds(map, recordIndex));
+    }
+
+    private static List<OriginPosition> listEpochEnds(OffsetMap map, int segmentIndex) {
+        Map<Integer, OriginPosition> ends = new TreeMap<>();
+        for (OffsetRange range : map.progress().ranges()) {
+            if (segmentIndex >= 0 && map.findSegmentIndex(range.copyOffset()) == segmentIndex) {
+                ends.put(
+                        range.originLeaderEpoch(),
+                        new OriginPosition(
+                                map.getSegmentEnd(segmentIndex).topicId(),
+                                range.originLeaderEpoch(),
+                                range.getOriginEndOffset()));
+            }
+        }
+        return List.copyOf(ends.values());
     }
 
     /** The origin may have rejected the start of a segment that is empty, so that has no ID. */

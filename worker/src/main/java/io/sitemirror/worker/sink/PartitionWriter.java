@@ -80,6 +80,12 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
         BACKING_OFF
     }
 
+    private enum FenceRequest {
+        NONE,
+        WAITING,
+        RUNNING
+    }
+
     private record OpenCopy(
             FencedLog log,
             PartitionRecorder recorder,
@@ -102,6 +108,7 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
     private FaultBoundary boundary;
     private OriginFeed feed;
     private State state = State.DETACHED;
+    private FenceRequest fenceRequest = FenceRequest.NONE;
     private @Nullable ProducerSession session;
     private @Nullable PartitionTakeover takeover;
     private @Nullable OpenCopy openCopy;
@@ -151,7 +158,7 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
                 queue,
                 problems,
                 this::getSettings,
-                () -> getOpenCopy().recorder(),
+                this::createSearchScope,
                 task -> boundary.runTask(task),
                 this::continueIfIdle);
     }
@@ -254,6 +261,7 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
     /** Leaves the session. The queue is kept, because the next session usually resumes where it starts. */
     void detach() {
         state = State.DETACHED;
+        fenceRequest = FenceRequest.NONE;
         takeover = null;
         operation.cancel();
         tombstones.cancelRepair();
@@ -378,18 +386,7 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
         if (queue.seekTo(recorder.getResumePosition(), lastRecord)) {
             backoffMs = 0;
         }
-        context.copies()
-                .addWriter(
-                        partition,
-                        () -> new CopyStates.State(
-                                CopyRequests.getMap(recorder),
-                                queue.getKnownHistory(),
-                                queue.hasCaughtUp() ? queue.getCaughtUpNanos() : Long.MIN_VALUE,
-                                upstreams.waitsForDisconnectedPeer() ? null : queue.findQueuedEnd(),
-                                queue.isAcceptedByOrigin(context.scheduler().getNanoTime())
-                                        && !isBlocked()
-                                        && context.peers()
-                                                .isConnected(queue.getOrigin().site())));
+        context.copies().addWriter(partition, new ServedCopy());
         onIdle(fence.end().offset(), fence.end().leaderEpoch());
     }
 
@@ -414,6 +411,9 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
     public void onIdle(long endOffset, int leaderEpoch) {
         getOpenCopy().recorder().recordCopyEnd(endOffset, leaderEpoch);
         copyEndOffset = endOffset;
+        if (fenceRequest == FenceRequest.RUNNING || !getOpenCopy().log().admitsPredecessor()) {
+            fenceRequest = FenceRequest.NONE;
+        }
         if (backoffMs == 0 || !isEnabled()) {
             problems.clearError();
         }
@@ -609,7 +609,14 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
             current.log().verifyLog();
             return;
         }
-        boolean hasRecords = queue.advanceToRecords(current.recorder(), upstreams::mayPassGap);
+        if (fenceRequest != FenceRequest.NONE) {
+            state = State.BUSY;
+            fenceRequest = FenceRequest.RUNNING;
+            current.log().excludePredecessor();
+            return;
+        }
+        boolean hasRecords =
+                queue.advanceToRecords(current.recorder(), upstreams.hasSeveralPeers(), upstreams::mayPassGap);
         Divergence divergence = findDivergenceToResolve();
         if (hasRecords) {
             if (current.recorder().isGapUnstored() || problems.isIncidentUnstored()) {
@@ -691,6 +698,28 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
             attachTo(requireNonNull(session));
         } else {
             continueCopying();
+        }
+    }
+
+    /** What the streams of peers know of this writer. */
+    private final class ServedCopy implements CopyStates.Writer {
+        @Override
+        public CopyStates.State getState() {
+            return new CopyStates.State(
+                    CopyRequests.getMap(getOpenCopy().recorder()),
+                    queue.getKnownHistory(),
+                    queue.hasCaughtUp() ? queue.getCaughtUpNanos() : Long.MIN_VALUE,
+                    upstreams.waitsForDisconnectedPeer() ? null : queue.findQueuedEnd(),
+                    upstreams.isServedByOrigin() && !isBlocked(),
+                    fenceRequest != FenceRequest.NONE);
+        }
+
+        @Override
+        public void requestFence() {
+            if (fenceRequest == FenceRequest.NONE && getOpenCopy().log().admitsPredecessor()) {
+                fenceRequest = FenceRequest.WAITING;
+                boundary.execute(PartitionWriter.this::continueIfIdle);
+            }
         }
     }
 }

@@ -94,6 +94,9 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
     /** Whether the subscription and the entries are a peer's. */
     private boolean servedByPeer;
 
+    /** Only skipped offsets have started the position's leader epoch, and a peer could compare no record with its own. */
+    private boolean epochLacksRecord;
+
     private boolean originStalled;
     private boolean allOffsetsExpected;
     private int headRecordIndex;
@@ -438,7 +441,7 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
      * Records and removes the leading entries that have no records left, and returns whether records follow. It stops at
      * a gap that {@code mayPass} refuses, and at records that {@link #needsHeldRecordScan}.
      */
-    boolean advanceToRecords(PartitionRecorder recorder, Predicate<Gap> mayPass) {
+    boolean advanceToRecords(PartitionRecorder recorder, boolean hasSeveralPeers, Predicate<Gap> mayPass) {
         for (Entry entry = entries.peek(); entry != null; entry = entries.peek()) {
             if (needsHeldRecordScan(recorder)) {
                 return false;
@@ -448,7 +451,7 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
                 continue;
             }
             passHeldRecords(recorder);
-            Gap gap = servedByPeer ? null : findGapBefore(entry);
+            Gap gap = !servedByPeer || (hasSeveralPeers && entry instanceof Records) ? findGapBefore(entry) : null;
             if (gap != null && !mayPass.test(gap)) {
                 return false;
             }
@@ -457,6 +460,9 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
                 if (headRecordIndex < records.block().records().size()) {
                     return true;
                 }
+                epochLacksRecord |= position != null
+                        && position.leaderEpoch()
+                                != records.block().nextPosition().leaderEpoch();
                 position = records.block().nextPosition();
                 recorder.recordProgress(position);
             } else if (entry instanceof HistoryHead head) {
@@ -600,6 +606,7 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
     RecordFingerprint acknowledgeRecords(
             int recordCount, long baseOffset, PartitionRecorder recorder, FlowCounters counters) {
         heldRecords.setChecksNextRecord(false);
+        epochLacksRecord = false;
         int acknowledgedCount = 0;
         while (acknowledgedCount < recordCount) {
             RecordBlock block = ((Records) entries.element()).block();
@@ -696,8 +703,16 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
         int leaderEpoch = hasRecord
                 ? block.records().getLeaderEpoch(headRecordIndex)
                 : block.nextPosition().leaderEpoch();
-        if (position == null || leaderEpoch == position.leaderEpoch()) {
+        if (position == null || (leaderEpoch == position.leaderEpoch() && !(hasRecord && epochLacksRecord))) {
             return null;
+        }
+        if (servedByPeer) {
+            // The stream may itself be a lost tail, so only the records of earlier leader epochs may precede this one.
+            long nextOffset = hasRecord
+                    ? block.records().getOffset(headRecordIndex)
+                    : block.nextPosition().offset();
+            return new Gap(
+                    position, null, new OriginState.Successor(leaderEpoch, Math.max(0, nextOffset - 1), null), null);
         }
         RecordFingerprint record = hasRecord
                 ? RecordFingerprint.of(position.topicId(), block.records().get(headRecordIndex))

@@ -313,7 +313,7 @@ final class SinkTask {
                 catchUpTrackersByOrigin
                         .computeIfAbsent(origin, unused -> new CatchUpTracker(nowNanos))
                         .updateStatus(queues, nowNanos),
-                countExportedPartitions(origin));
+                catalog.get().countExportedPartitions(origin));
     }
 
     /** Returns this worker's share of each copy that {@link #summarizeFlow} covers. */
@@ -346,12 +346,5 @@ final class SinkTask {
     private static boolean isExpected(PartitionWriter partition) {
         CopySettings settings = partition.getSettings();
         return partition.isEnabled() || (settings.paused() && settings.topic().exported());
-    }
-
-    private int countExportedPartitions(String origin) {
-        return catalog.get().remoteTopics().values().stream()
-                .filter(copy -> copy.exported() && copy.origin().site().equals(origin))
-                .mapToInt(copy -> Math.min(copy.partitionCount(), copy.origin().partitionCount()))
-                .sum();
     }
 }

@@ -12,10 +12,10 @@ import io.sitemirror.worker.feed.OriginState.Verdict;
 import io.sitemirror.worker.feed.RecordBlock;
 import io.sitemirror.worker.feed.TargetCopy;
 import io.sitemirror.worker.history.OriginHistory;
-import io.sitemirror.worker.offsetsync.PartitionRecorder;
 import io.sitemirror.worker.offsetsync.map.OffsetMap;
 import io.sitemirror.worker.sink.RecordQueue.Gap;
 import io.sitemirror.worker.sink.divergence.Divergence;
+import io.sitemirror.worker.sink.divergence.SearchScope;
 import io.sitemirror.worker.sink.status.PartitionProblems;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -55,7 +55,7 @@ final class UpstreamSelector implements PeerSearch.Listener {
     private final RecordQueue queue;
     private final PartitionProblems problems;
     private final Supplier<CopySettings> settings;
-    private final Supplier<PartitionRecorder> recorder;
+    private final Supplier<SearchScope> scopes;
     private final Consumer<Runnable> guard;
     private final Runnable onChange;
     private final PassedGapAudit audit;
@@ -89,6 +89,9 @@ final class UpstreamSelector implements PeerSearch.Listener {
     private boolean hasSeveralPeers;
     private boolean answered;
 
+    /** Whether an audit has followed the deletion of the origin topic, after which no gap requests one. */
+    private boolean endAudited;
+
     /** The copy has lagged, and no peer has been asked since then whether it got further than the origin's log now ends. */
     private boolean tailUnchecked = true;
 
@@ -104,23 +107,24 @@ final class UpstreamSelector implements PeerSearch.Listener {
     /** A peer that holds records which this copy lacks, while the origin does not serve them. */
     private @Nullable String longerCopySite;
 
-    /** {@code recorder} is used only between a takeover and the next {@link #reset}. {@code guard} runs each event of a peer. */
+    /** {@code scopes} is used only between a takeover and the next {@link #reset}. {@code guard} runs each event of a peer. */
     UpstreamSelector(
             SinkContext context,
             RecordQueue queue,
             PartitionProblems problems,
             Supplier<CopySettings> settings,
-            Supplier<PartitionRecorder> recorder,
+            Supplier<SearchScope> scopes,
             Consumer<Runnable> guard,
             Runnable onChange) {
         this.context = context;
         this.queue = queue;
         this.problems = problems;
         this.settings = settings;
-        this.recorder = recorder;
+        this.scopes = scopes;
         this.guard = guard;
         this.onChange = onChange;
-        audit = new PassedGapAudit(context, queue, problems, () -> createRequest(Verdict.NONE, null, null), guard);
+        audit = new PassedGapAudit(
+                context, queue, problems, settings, scopes, () -> createRequest(Verdict.NONE, null, null), guard);
         nextRelayNanos = context.scheduler().getNanoTime();
         nextSearchNanos = context.scheduler().getNanoTime();
     }
@@ -143,6 +147,11 @@ final class UpstreamSelector implements PeerSearch.Listener {
         return peer != null && context.peers().isUnreachable(queue.getOrigin().site(), peer);
     }
 
+    boolean isServedByOrigin() {
+        return queue.isAcceptedByOrigin(context.scheduler().getNanoTime())
+                && context.peers().isConnected(queue.getOrigin().site());
+    }
+
     /** Ends the search. A stream that it has found belongs to the queue. */
     void reset() {
         tailUnchecked |= search != null;
@@ -156,7 +165,9 @@ final class UpstreamSelector implements PeerSearch.Listener {
 
     void runMaintenance(long nowNanos) {
         returnToConnectedOrigin();
-        audit.runMaintenance(nowNanos);
+        boolean finishesTopic =
+                !settings.get().topic().exported() && !following && (search != null || queue.isSubscribedToPeer());
+        tailUnchecked |= audit.runMaintenance(nowNanos, heldGap != null || longerCopySite != null || finishesTopic);
     }
 
     private void endSearch() {
@@ -170,6 +181,7 @@ final class UpstreamSelector implements PeerSearch.Listener {
 
     /** Returns whether the peers have been asked at {@code gap}, and starts to ask them otherwise. */
     boolean mayPassGap(Gap gap) {
+        audit.requestAudit();
         if (gap.equals(passedGap)) {
             return true;
         }
@@ -178,10 +190,20 @@ final class UpstreamSelector implements PeerSearch.Listener {
             return context.peers().getPeers(queue.getOrigin()).isEmpty();
         }
         if (!gap.equals(heldGap) || isInquiryDue()) {
+            boolean interruptsStream = queue.isSubscribedToPeer();
+            boolean wasFollowing = following;
+            boolean wasRelayed = relayed;
             startSearch(createRequest(gap), null, true);
+            following = interruptsStream && wasFollowing;
+            relayed = interruptsStream && wasRelayed;
             heldGap = gap;
         }
         return !isHoldingGap();
+    }
+
+    /** Returns whether another peer than the one that sends a stream may hold a tail that the stream leaves out. */
+    boolean hasSeveralPeers() {
+        return hasSeveralPeers;
     }
 
     boolean mayResolve(Divergence divergence) {
@@ -292,6 +314,7 @@ final class UpstreamSelector implements PeerSearch.Listener {
             relayed = true;
         } else if (exported && context.peers().isConnected(origin.site())) {
             retryImmediately();
+            endAudited = false;
             boolean stalled = queue.takeOriginStall();
             if (stalled || isTailCheckDue()) {
                 startSearch(createRequest(stalled ? Verdict.NONE : Verdict.ACCEPTED, null, null), null, false);
@@ -322,6 +345,8 @@ final class UpstreamSelector implements PeerSearch.Listener {
         if (!current) {
             return null;
         }
+        following &= gap == null;
+        relayed &= gap == null;
         stream = subscription;
         longerCopySite = query.request().follow() ? null : query.peer();
         queue.continueFromPeer(subscription, settings.get().topic().origin().topicId(), start);
@@ -333,6 +358,10 @@ final class UpstreamSelector implements PeerSearch.Listener {
         boolean unreachable = end == CopyListener.End.UNREACHABLE;
         tailUnchecked |= unreachable;
         answered |= !unreachable;
+        if (query.request().origin().verdict() == Verdict.GONE && !endAudited) {
+            endAudited = true;
+            audit.requestAudit();
+        }
         if (!query.request().acceptsGap()) {
             return;
         }
@@ -423,7 +452,7 @@ final class UpstreamSelector implements PeerSearch.Listener {
         }
         Uuid topicId = current.topic().origin().topicId();
         OriginPosition position = queue.getCopiedPosition();
-        OffsetMap map = CopyRequests.getMap(recorder.get());
+        OffsetMap map = CopyRequests.getMap(scopes.get().recorder());
         // Only the origin resolves another start position. Once it is gone, the copy gets all that a peer holds.
         boolean startsAtEarliest = current.getStart(getIndex()).equals(StartPosition.EARLIEST)
                 || (position == null && verdict == Verdict.GONE);
@@ -445,7 +474,8 @@ final class UpstreamSelector implements PeerSearch.Listener {
                         && current.topic().adoptedPrefixes().containsKey(getIndex()))) {
             return null;
         }
-        OriginState origin = new OriginState(verdict, start, successor, target.hasTopic(topicId) ? null : topicId);
+        OriginState origin = new OriginState(
+                verdict, start, successor, target.hasTopic(topicId) ? null : topicId, isServedByOrigin());
         return new CopyRequest(position, target, origin, target.lastRecord() == null || !queue.mayMissTombstones());
     }
 

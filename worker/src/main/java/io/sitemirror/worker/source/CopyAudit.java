@@ -1,25 +1,31 @@
 package io.sitemirror.worker.source;
 
-import static java.util.Objects.requireNonNull;
-
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.feed.CopyListener.End;
 import io.sitemirror.worker.feed.CopyRequest;
 import io.sitemirror.worker.feed.OriginState;
+import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.worker.history.HistoryPosition;
 import io.sitemirror.worker.offsetsync.map.OffsetMap;
 import io.sitemirror.worker.offsetsync.map.OffsetRange;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Looks for a lost tail beyond {@link CopyRequest#auditedOffset} that a target has passed, or for one at which it waits. */
+/**
+ * Finds the last record of each segment that the origin may have lost, unless history IDs prove that the target holds it. A
+ * copy that has a record also has its predecessors, so the target needs only those to learn whether it lacks any.
+ */
 final class CopyAudit implements CopySearch {
+    private final List<RecordFingerprint> lastRecords = new ArrayList<>();
     private final CopyStates.State state;
     private final OffsetMap map;
     private final CopyRequest request;
     private final CopyLineage lineage;
     private int nextIndex;
-    private End result = End.COMPLETE;
+    private CopyMatcher.@Nullable Probe repeatedProbe;
+    private boolean refused;
 
     CopyAudit(CopyStates.State state, CopyRequest request) {
         this.state = state;
@@ -59,44 +65,47 @@ final class CopyAudit implements CopySearch {
 
     @Override
     public CopyMatcher.@Nullable Probe takeProbe() {
-        while (result != End.NEXT_RECORDS && nextIndex < map.segments().size()) {
+        CopyMatcher.Probe probe = repeatedProbe;
+        repeatedProbe = null;
+        while (probe == null && nextIndex < map.segments().size()) {
             int index = nextIndex++;
-            OriginPosition end = map.getSegmentEnd(index);
-            long heldEnd = Math.max(findHeldEnd(index), request.auditedOffset());
-            if (heldEnd < end.offset()
-                    && (request.auditedOffset() == 0 || request.target().hasTopic(end.topicId()))
+            OriginPosition end = findRecordsEnd(index);
+            if (end != null
+                    && lineage.findProvenEnd(index) < end.offset()
                     && !(isLast(index) && state.servedByOrigin())) {
-                return new CopyMatcher.Probe(CopyMatcher.Purpose.RECORDS, index, lineage.findPosition(index, heldEnd));
+                probe = new CopyMatcher.Probe(CopyMatcher.Purpose.RECORDS, index, end);
             }
         }
-        return null;
+        return probe;
     }
 
-    /** The target can still get a tail that continues its last record, or is later. */
     @Override
     public CopyMatcher.@Nullable Answer judgeFinding(CopyMatcher.Probe probe, CopyScan.Finding finding) {
-        int index = probe.index();
-        HistoryPosition targetEnd = request.target().getLastRecordEnd();
-        if (finding.next() != null) {
-            boolean passed = targetEnd != null
-                    && !lineage.hasPosition(index, targetEnd)
-                    && (!isLast(index) || lineage.isLost(index))
-                    && finding.next().timestamp()
-                            <= requireNonNull(request.target().lastRecord()).timestamp();
-            result = passed ? End.NEXT_RECORDS : End.UNSERVED_RECORDS;
+        RecordFingerprint record = finding.previous();
+        if (record == null && probe.purpose() == CopyMatcher.Purpose.RECORDS) {
+            repeatedProbe =
+                    new CopyMatcher.Probe(CopyMatcher.Purpose.LAST_REMAINING_RECORD, probe.index(), probe.position());
+        } else if (record != null
+                && !record.isInferred()
+                && lineage.findProvenEnd(probe.index()) <= record.coordinates().offset()) {
+            lastRecords.add(record);
         }
         return null;
     }
 
     @Override
     public void refuse() {
-        result = End.UNSERVED_RECORDS;
+        refused = true;
     }
 
-    /** {@link End#NEXT_RECORDS} stands for passed records, and {@link End#UNSERVED_RECORDS} for no decision yet. */
+    /** {@link End#UNSERVED_RECORDS} stands for no decision. */
     @Override
     public End getEnd() {
-        return result;
+        return refused ? End.UNSERVED_RECORDS : End.COMPLETE;
+    }
+
+    List<RecordFingerprint> getLastRecords() {
+        return lastRecords;
     }
 
     private boolean isLast(int index) {

@@ -10,6 +10,7 @@ import io.sitemirror.worker.history.HistoryEntry;
 import io.sitemirror.worker.history.HistoryPosition;
 import io.sitemirror.worker.history.OriginHistory;
 import io.sitemirror.worker.offsetsync.map.OffsetMap;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
@@ -23,6 +24,9 @@ final class CopyLineage {
     /** The segments that have another record in place of the target's last one. */
     private final BitSet differingIndexes = new BitSet();
 
+    /** Those of them for which not even two IDs of one leader epoch's start explain that. */
+    private final BitSet refutedIndexes = new BitSet();
+
     /** The entries of both sites. */
     private final OriginHistory history;
 
@@ -35,6 +39,8 @@ final class CopyLineage {
 
     /** Records that a comparison of records has contradicted the segment's IDs, if those show the target's last record. */
     void markDifferent(int index, HistoryPosition lastRecordEnd) {
+        long provenEnd = findCommonEnd(index, lastRecordEnd, true);
+        refutedIndexes.set(index, provenEnd == UNKNOWN_OFFSET || provenEnd >= lastRecordEnd.offset());
         differingIndexes.set(index, !lacksPosition(index, lastRecordEnd));
     }
 
@@ -89,14 +95,27 @@ final class CopyLineage {
                 .orElse(UNKNOWN_OFFSET);
     }
 
-    /** Returns the latest earlier segment that has the entry before the segment's start, or -1. */
+    /** Returns the earlier segment that most likely has the entry before the segment's start, or -1. */
     int findParent(int index) {
+        List<Integer> parents = listPossibleParents(index);
+        // A returned tail continues at its end, while leader epochs admit any segment that spans the start.
+        return parents.stream()
+                .filter(parent -> map.getSegmentEnd(parent)
+                        .equals(map.segments().get(index).start()))
+                .findFirst()
+                .orElse(parents.isEmpty() ? -1 : parents.get(0));
+    }
+
+    /** Returns the earlier segments that may have that entry, latest first, up to the first one whose ID shows its leader epoch. */
+    List<Integer> listPossibleParents(int index) {
+        List<Integer> parents = new ArrayList<>();
         OriginPosition start = map.segments().get(index).start();
         for (int parent = index - 1; parent >= 0; parent--) {
             OriginPosition parentStart = map.segments().get(parent).start();
             OriginPosition parentEnd = map.getSegmentEnd(parent);
             int chainEpoch = findPosition(parent, start.offset()).leaderEpoch();
-            boolean fitsEpochs = (chainEpoch >= 0 && identifyEnd(parent).historyId() != NO_ID)
+            boolean identified = chainEpoch >= 0 && identifyEnd(parent).historyId() != NO_ID;
+            boolean fitsEpochs = identified
                     ? chainEpoch == start.leaderEpoch()
                     : parentStart.leaderEpoch() <= start.leaderEpoch()
                             && (start.leaderEpoch() <= parentEnd.leaderEpoch() || parentEnd.leaderEpoch() < 0);
@@ -104,10 +123,13 @@ final class CopyLineage {
                     && parentStart.offset() < start.offset()
                     && start.offset() <= parentEnd.offset()
                     && (fitsEpochs || start.leaderEpoch() < 0)) {
-                return parent;
+                parents.add(parent);
+                if (identified) {
+                    break;
+                }
             }
         }
-        return -1;
+        return parents;
     }
 
     OriginPosition findPosition(int index, long offset) {
@@ -151,6 +173,16 @@ final class CopyLineage {
     private boolean isOffChain(int index) {
         long id = identifyEnd(index).historyId();
         return id != NO_ID && target.history().chain().stream().noneMatch(entry -> entry.id() == id);
+    }
+
+    /** Returns whether the segment's chain has another leader epoch at the offset of the origin's next record. */
+    boolean hasOtherEpochAt(int index, OriginState.Successor successor) {
+        int leaderEpoch = findPosition(index, successor.offset() + 1).leaderEpoch();
+        return successor.record() != null
+                && successor.offset() < map.getSegmentEnd(index).offset()
+                && identifyEnd(index).historyId() != NO_ID
+                && leaderEpoch >= 0
+                && leaderEpoch != successor.leaderEpoch();
     }
 
     /** Returns whether the segment has records that the origin replaced by {@code successor} or earlier. */
@@ -210,7 +242,9 @@ final class CopyLineage {
 
     private long findCommonEnd(int index, HistoryPosition position, boolean separatesEqualStarts) {
         HistoryPosition end = identifyEnd(index);
-        if (differingIndexes.get(index) || end.historyId() == NO_ID || position.historyId() == NO_ID) {
+        if ((separatesEqualStarts ? refutedIndexes : differingIndexes).get(index)
+                || end.historyId() == NO_ID
+                || position.historyId() == NO_ID) {
             return UNKNOWN_OFFSET;
         }
         List<HistoryEntry> first = history.listChain(end.historyId());

@@ -19,6 +19,7 @@ import io.sitemirror.worker.source.CopyScan.Hole;
 import io.sitemirror.worker.source.CopyScan.Match;
 import java.util.ArrayDeque;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.BiPredicate;
@@ -47,7 +48,9 @@ final class CopyMatcher implements CopySearch {
         /** The segment ends in a lost tail that parts from the target's records before their end. */
         TAIL,
         /** The same, if a timestamp shows that the tail is later than the target's last record. */
-        TAIL_IF_LATER
+        TAIL_IF_LATER,
+        /** Which record is the segment's last, if a cleaner has removed those at its end? */
+        LAST_REMAINING_RECORD
     }
 
     /** Asks for the records around {@code position} in the segment {@code index}. */
@@ -145,7 +148,7 @@ final class CopyMatcher implements CopySearch {
             OriginHeader predecessor = finding.predecessor();
             OriginPosition start = predecessor == null ? getStart(probe.index()) : predecessor.getNextPosition();
             if (finding.next() != null && (isTopicGone() || isReplacedBefore(probe.index(), start.offset()))) {
-                probes.addFirst(new Probe(Purpose.RECORDS, probe.index(), start));
+                probes.addFirst(new Probe(Purpose.RECORDS, probe.index(), limitToHeldEpoch(probe.index(), start)));
             }
             return null;
         }
@@ -165,6 +168,16 @@ final class CopyMatcher implements CopySearch {
             return judgeTail(probe, finding);
         }
         return probe.comparesLastRecord() ? judgeAnchor(probe, finding) : judgeRecords(probe, finding);
+    }
+
+    /** An earlier timestamp does not show that the target has a record: it may have left that leader epoch before it. */
+    private OriginPosition limitToHeldEpoch(int index, OriginPosition start) {
+        return target.epochEnds().stream()
+                .filter(end -> end.topicId().equals(start.topicId()) && end.leaderEpoch() <= start.leaderEpoch())
+                .max(Comparator.comparingInt(OriginPosition::leaderEpoch))
+                .filter(end -> end.offset() < start.offset())
+                .map(end -> end.offset() > getStart(index).offset() ? end : getStart(index))
+                .orElse(start);
     }
 
     private void addFirstRecordProbes() {
@@ -280,9 +293,9 @@ final class CopyMatcher implements CopySearch {
         if (end >= start.offset()) {
             return end;
         }
-        int parent = lineage.findParent(index);
-        if (parent >= 0) {
-            return findProvenEnd(parent) >= start.offset() ? start.offset() : -1;
+        List<Integer> parents = lineage.listPossibleParents(index);
+        if (!parents.isEmpty()) {
+            return parents.stream().allMatch(parent -> findProvenEnd(parent) >= start.offset()) ? start.offset() : -1;
         }
         return start.offset() == 0 && !isFirstOfTopic(index) ? 0 : -1;
     }
@@ -337,7 +350,12 @@ final class CopyMatcher implements CopySearch {
         if (isFirstOfTopic(index)) {
             start = new OriginPosition(start.topicId(), OriginPosition.UNKNOWN_EPOCH, 0);
         }
+        // A restored origin can give new records a former ID, and has not validated such a position.
+        boolean unvalidated = origin.verdict() == Verdict.NONE && !target.segmentHasRecord() && !isFirstOfTopic(index);
         long passedEnd = lineage.findPassedEnd(index);
+        if (unvalidated && passedEnd <= position.offset()) {
+            return new Probe(Purpose.RECORDS, index, start);
+        }
         return createProbe(
                 Purpose.RECORDS, index, passedEnd > start.offset() ? lineage.findPosition(index, passedEnd) : start);
     }
@@ -369,11 +387,13 @@ final class CopyMatcher implements CopySearch {
         if (finding.match() == Match.UNKNOWN && lineage.lacksPosition(index, recordEnd)) {
             return null;
         }
-        boolean identified = lineage.hasPosition(index, recordEnd)
-                || (lineage.hasEntry(index, recordEnd) && fitsEpochs(finding, recordEnd));
+        boolean fitsEpochs =
+                finding.fitsEpochs(requireNonNull(target.lastRecord()).coordinates());
+        boolean identified =
+                lineage.hasPosition(index, recordEnd) || (lineage.hasEntry(index, recordEnd) && fitsEpochs);
         if (finding.match() == Match.UNKNOWN && probe.purpose() == Purpose.ANCHOR && !identified) {
             // A wrong assumption cannot pass records that the origin has.
-            if (fitsEpochs(finding, recordEnd)
+            if (fitsEpochs
                     && (origin.verdict() == Verdict.ACCEPTED
                             || originLacks(recordEnd.topicId(), recordEnd.offset())
                             || isReplacedBefore(index, recordEnd.offset()))) {
@@ -473,6 +493,9 @@ final class CopyMatcher implements CopySearch {
         }
         if (target.endsWithLoss()) {
             return isLastOfTopic(index);
+        }
+        if (!compacted) {
+            return false;
         }
         // Another leader epoch may be that of another history, which matters only if the origin still has its records.
         return predecessor.leaderEpoch() == lastRecord.leaderEpoch()
@@ -580,10 +603,7 @@ final class CopyMatcher implements CopySearch {
     private int findLackedParent(int index) {
         OriginPosition start = getStart(index);
         int parent = lineage.findParent(index);
-        if (parent < 0
-                || anchorIndex < 0
-                || declinedSegments.get(parent)
-                || lineage.findProvenEnd(index) >= start.offset()) {
+        if (parent < 0 || anchorIndex < 0 || declinedSegments.get(parent) || findProvenEnd(index) >= start.offset()) {
             return -1;
         }
         // A returned tail continues at its end. Leader epochs do not identify the parent of another start.
@@ -591,7 +611,7 @@ final class CopyMatcher implements CopySearch {
         boolean partsFromPrevious = start.offset() <= previousEnd.offset()
                 && (start.leaderEpoch() <= previousEnd.leaderEpoch() || previousEnd.leaderEpoch() < 0);
         if ((partsFromPrevious || map.getSegmentEnd(parent).leaderEpoch() == start.leaderEpoch())
-                && (parent >= anchorIndex || findProvenEnd(index) >= 0)) {
+                && parent >= anchorIndex) {
             return -1;
         }
         OriginPosition anchorStart = getStart(anchorIndex);
@@ -713,7 +733,9 @@ final class CopyMatcher implements CopySearch {
         if (candidate.equals(successor.record())) {
             return false;
         }
-        if ((!compacted && successor.record() != null && hole == Hole.NONE) || lineage.isReplacedBy(index, successor)) {
+        if ((!compacted && successor.record() != null && hole == Hole.NONE)
+                || lineage.isReplacedBy(index, successor)
+                || lineage.hasOtherEpochAt(index, successor)) {
             return true;
         }
         if (!successor.lacksRecord(candidate)) {
@@ -768,15 +790,6 @@ final class CopyMatcher implements CopySearch {
                 && (getStart(index).offset() <= record.offset() || isFirstOfTopic(index))
                 && record.offset() < end.offset()
                 && (record.leaderEpoch() <= end.leaderEpoch() || end.leaderEpoch() == OriginPosition.UNKNOWN_EPOCH);
-    }
-
-    private static boolean fitsEpochs(Finding finding, HistoryPosition recordEnd) {
-        OriginHeader predecessor = finding.predecessor();
-        RecordFingerprint next = finding.next();
-        return (predecessor == null
-                        || predecessor.offset() >= recordEnd.offset()
-                        || predecessor.leaderEpoch() <= recordEnd.leaderEpoch())
-                && (next == null || next.coordinates().leaderEpoch() >= recordEnd.leaderEpoch());
     }
 
     private static boolean isLoss(Hole hole) {

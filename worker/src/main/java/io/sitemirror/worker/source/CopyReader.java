@@ -89,6 +89,7 @@ final class CopyReader implements LogCursor, LogListener {
     /** A search has found nothing, and is repeated once the writer has reached {@link #awaitedEnd}. */
     private boolean waitsForAppends;
 
+    private boolean examined;
     private boolean hasRead;
     private boolean found;
     private boolean paused;
@@ -111,7 +112,7 @@ final class CopyReader implements LogCursor, LogListener {
         this.compacted = compacted;
         this.request = request;
         this.listener = listener;
-        watch = states.watchCopy(copy, scheduler, this::onState);
+        watch = states.watchCopy(copy, decidesGap(), scheduler, this::onState);
         stallCheck = scheduler.scheduleRepeatedly(STALL_CHECK_INTERVAL, this::checkStall);
     }
 
@@ -171,8 +172,13 @@ final class CopyReader implements LogCursor, LogListener {
     public void onError(KafkaException retriedError) {}
 
     private void onState(CopyStates.State newState) {
-        if (state == null) {
-            awaitedEnd = newState.queuedEnd() != null && mayBeLost(newState.queuedEnd()) ? newState.queuedEnd() : null;
+        if (newState.fencePending() && !examined) {
+            state = newState;
+            return;
+        }
+        if (!examined) {
+            examined = true;
+            awaitedEnd = mayQueueBeLost(newState) ? newState.queuedEnd() : null;
         }
         boolean appended =
                 state != null && state.map().getCopyEndOffset() < newState.map().getCopyEndOffset();
@@ -190,16 +196,25 @@ final class CopyReader implements LogCursor, LogListener {
         } else if (matcher == null && !(waitsForAppends && awaitsAppends(newState))) {
             waitsForAppends = false;
             matchedState = newState;
-            matcher = request.auditedOffset() >= 0
-                    ? new CopyAudit(newState, request)
-                    : new CopyMatcher(newState, compacted, request);
+            matcher =
+                    request.audit() ? new CopyAudit(newState, request) : new CopyMatcher(newState, compacted, request);
             startNextProbe();
         }
     }
 
+    /** Returns whether the target cannot append a record that reaches this copy after the answer. */
+    private boolean decidesGap() {
+        OriginState origin = request.origin();
+        return origin.start() != null || origin.successor() != null || origin.verdict() == OriginState.Verdict.DIVERGED;
+    }
+
     /** A target passes its gap after a stall, unless it learns that this copy has records there. */
     private void checkStall() {
-        if (!found && !hasRead && state != null && new CopyAudit(state, request).holdsRecordsInGap()) {
+        if (!found
+                && !hasRead
+                && !request.audit()
+                && state != null
+                && new CopyAudit(state, request).holdsRecordsInGap()) {
             endStream(CopyListener.End.NEXT_RECORDS);
         }
         hasRead = false;
@@ -211,9 +226,32 @@ final class CopyReader implements LogCursor, LogListener {
     }
 
     /**
-     * Records that the writer has queued may be lost at the origin by now. If the target waits at a new leader epoch,
-     * only those of earlier epochs count. Two sites that ask each other therefore never wait for each other.
+     * Records that the writer has queued may be lost at the origin by now. Of two sites that ask each other, only the one
+     * with the earlier knowledge of the origin waits: by history IDs, then by who is served, and then by leader epochs.
      */
+    private boolean mayQueueBeLost(CopyStates.State current) {
+        OriginPosition queuedEnd = current.queuedEnd();
+        if (queuedEnd == null) {
+            return false;
+        }
+        OriginHistory targetHistory = request.target().history();
+        boolean replaced = isHeadLost(current.history(), targetHistory);
+        if (replaced != isHeadLost(targetHistory, current.history())) {
+            return replaced || (request.origin().start() != null && mayBeLost(queuedEnd));
+        }
+        boolean targetServed = request.origin().serves();
+        if (targetServed != current.servedByOrigin()
+                && (targetServed || request.origin().successor() != null)) {
+            return targetServed;
+        }
+        return mayBeLost(queuedEnd);
+    }
+
+    private static boolean isHeadLost(OriginHistory history, OriginHistory laterHistory) {
+        return laterHistory.lostEntries().stream().anyMatch(entry -> entry.id() == history.getHeadId());
+    }
+
+    /** If the target waits at a new leader epoch, only the records of earlier epochs count. */
     private boolean mayBeLost(OriginPosition queuedEnd) {
         OriginState origin = request.origin();
         if (!queuedEnd.topicId().equals(request.position().topicId())) {
@@ -266,12 +304,16 @@ final class CopyReader implements LogCursor, LogListener {
             long originOffset = lastRecord != null && next.comparesLastRecord()
                     ? lastRecord.coordinates().offset() + 1
                     : next.position().offset();
-            seek = new CopySeek(reader, copy, map, next.index(), originOffset, offset -> {
+            long soughtOffset = next.purpose() == CopyMatcher.Purpose.LAST_REMAINING_RECORD ? 0 : originOffset;
+            seek = new CopySeek(reader, copy, map, next.index(), soughtOffset, offset -> {
                 seek = null;
                 scan = new CopyScan(
                         map, map.segments().get(next.index()), offset, next.position(), lastRecord, compacted);
                 if (next.skipsEarlierRecords()) {
                     scan.skipEarlierRecords();
+                }
+                if (compacted && !request.acceptsCompaction()) {
+                    scan.suspectSkippedOffsets();
                 }
                 openCursor(offset);
                 onState(requireNonNull(state));
@@ -280,6 +322,9 @@ final class CopyReader implements LogCursor, LogListener {
         } else if (request.follow()
                 ? current.getEnd() != CopyListener.End.COMPLETE
                 : !awaitsAppends(requireNonNull(matchedState))) {
+            if (current instanceof CopyAudit audit && !audit.getLastRecords().isEmpty()) {
+                listener.onCopyFound(new CopyStart(null, null, audit.getLastRecords()));
+            }
             endStream(current.getEnd());
         } else {
             restartSearch();

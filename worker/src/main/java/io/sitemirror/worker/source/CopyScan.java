@@ -52,15 +52,29 @@ final class CopyScan {
     /**
      * What a segment has around the position.
      *
-     * @param predecessor the last record before it
+     * @param previous the last record before it
      * @param next the first record at or after it, or null at the segment's end
      * @param hole the range from the position up to {@code next}, or else to the segment's end
      */
     record Finding(
             Match match,
-            @Nullable OriginHeader predecessor,
+            @Nullable RecordFingerprint previous,
             @Nullable RecordFingerprint next,
-            Hole hole) {}
+            Hole hole) {
+        @Nullable
+        OriginHeader predecessor() {
+            return previous == null ? null : previous.coordinates();
+        }
+
+        /** Returns whether the leader epochs around the position admit {@code record} there. */
+        boolean fitsEpochs(OriginHeader record) {
+            OriginHeader predecessor = predecessor();
+            return (predecessor == null
+                            || predecessor.offset() > record.offset()
+                            || predecessor.leaderEpoch() <= record.leaderEpoch())
+                    && (next == null || next.coordinates().leaderEpoch() >= record.leaderEpoch());
+        }
+    }
 
     private final @Nullable RecordFingerprint lastRecord;
     private final boolean compacted;
@@ -78,10 +92,11 @@ final class CopyScan {
     private boolean contiguous;
 
     private @Nullable Match match;
-    private @Nullable OriginHeader predecessor;
+    private @Nullable RecordFingerprint previous;
     private @Nullable RecordFingerprint next;
     private BiPredicate<Hole, Long> mayPassHole = (hole, endOffset) -> false;
     private boolean skipsEarlierRecords;
+    private boolean suspectsSkippedOffsets;
     private int leaderEpoch;
     private long nextOriginOffset;
 
@@ -130,6 +145,11 @@ final class CopyScan {
         skipsEarlierRecords = true;
     }
 
+    /** Takes the offsets that this copy never got for compacted ones, because the origin may have removed a tombstone there. */
+    void suspectSkippedOffsets() {
+        suspectsSkippedOffsets = true;
+    }
+
     void setLogStartOffset(long offset) {
         logStartOffset = offset;
     }
@@ -164,7 +184,7 @@ final class CopyScan {
             compareLastRecord(record, header);
             if (header.offset() < nextOriginOffset
                     || (skipsEarlierRecords && lastRecord != null && record.timestamp() <= lastRecord.timestamp())) {
-                predecessor = header;
+                previous = RecordFingerprint.of(header, record);
                 return true;
             }
             next = RecordFingerprint.of(header, record);
@@ -178,7 +198,7 @@ final class CopyScan {
         long endOffset =
                 next == null ? getOriginEnd().offset() : next.coordinates().offset();
         return new Finding(
-                match == null ? Match.UNKNOWN : match, predecessor, next, findHole(nextOriginOffset, endOffset));
+                match == null ? Match.UNKNOWN : match, previous, next, findHole(nextOriginOffset, endOffset));
     }
 
     /** Continues at {@code position}. {@code holePolicy} gets each later hole and the origin offset that ends it. */
@@ -288,7 +308,9 @@ final class CopyScan {
         if (header.offset() < nextOriginOffset || header.leaderEpoch() < leaderEpoch) {
             return false;
         }
+        // The search has judged the offsets before the located record, which can precede the segment.
         return header.offset() == nextOriginOffset
+                || (next != null && header.equals(next.coordinates()))
                 || (mayPassHole.test(findHole(nextOriginOffset, header.offset()), header.offset())
                         && map.mayContainRecord(record.offset(), header));
     }
@@ -313,6 +335,6 @@ final class CopyScan {
         if (nextCopyOffset < map.completeFromOffset()) {
             return Hole.UNPROVEN;
         }
-        return contiguous ? Hole.NONE : Hole.COMPACTED;
+        return contiguous && !suspectsSkippedOffsets ? Hole.NONE : Hole.COMPACTED;
     }
 }

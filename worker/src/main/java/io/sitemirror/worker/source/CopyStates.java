@@ -9,10 +9,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.apache.kafka.common.TopicIdPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -25,16 +25,27 @@ public final class CopyStates {
      *     Long#MIN_VALUE}
      * @param queuedEnd the position after the records that the writer is about to append to the last segment, or null
      * @param servedByOrigin whether the writer appends what the origin sends
+     * @param fencePending whether a {@link Writer#requestFence} has yet to take effect
      */
     public record State(
             OffsetMap map,
             OriginHistory history,
             long caughtUpNanos,
             @Nullable OriginPosition queuedEnd,
-            boolean servedByOrigin) {}
+            boolean servedByOrigin,
+            boolean fencePending) {}
 
-    private final Map<TopicIdPartition, Supplier<State>> writers = new HashMap<>();
+    /** Appends to one copy. */
+    public interface Writer {
+        State getState();
+
+        /** Excludes the last batch of a former owner, which a claim does only with the next append. */
+        void requestFence();
+    }
+
+    private final Map<TopicIdPartition, Writer> writers = new HashMap<>();
     private final Map<TopicIdPartition, List<Consumer<State>>> watchers = new HashMap<>();
+    private final Map<TopicIdPartition, Integer> fenceWatcherCounts = new HashMap<>();
     private final Executor sinkExecutor;
     private final InquiryForwarder inquiries;
 
@@ -49,8 +60,11 @@ public final class CopyStates {
         return inquiries;
     }
 
-    public void addWriter(TopicIdPartition copy, Supplier<State> writer) {
+    public void addWriter(TopicIdPartition copy, Writer writer) {
         writers.put(copy, writer);
+        if (fenceWatcherCounts.containsKey(copy)) {
+            writer.requestFence();
+        }
     }
 
     public void removeWriter(TopicIdPartition copy) {
@@ -60,15 +74,15 @@ public final class CopyStates {
     /** Sends the current state of {@code copy} to its watchers, if it has any. */
     public void publishState(TopicIdPartition copy) {
         List<Consumer<State>> copyWatchers = watchers.isEmpty() ? null : watchers.get(copy);
-        Supplier<State> writer = copyWatchers == null ? null : writers.get(copy);
+        Writer writer = copyWatchers == null ? null : writers.get(copy);
         if (copyWatchers != null && writer != null) {
-            State state = writer.get();
+            State state = writer.getState();
             copyWatchers.forEach(watcher -> watcher.accept(state));
         }
     }
 
     /** Runs {@code listener} on {@code executor}, the caller's, with each state of {@code copy} while this worker writes it. */
-    Cancellable watchCopy(TopicIdPartition copy, Executor executor, Consumer<State> listener) {
+    Cancellable watchCopy(TopicIdPartition copy, boolean needsFence, Executor executor, Consumer<State> listener) {
         AtomicBoolean cancelled = new AtomicBoolean();
         Consumer<State> watcher = state -> executor.execute(() -> {
             if (!cancelled.get()) {
@@ -77,12 +91,18 @@ public final class CopyStates {
         });
         sinkExecutor.execute(() -> {
             watchers.computeIfAbsent(copy, unused -> new ArrayList<>(1)).add(watcher);
+            if (needsFence) {
+                fenceWatcherCounts.merge(copy, 1, Integer::sum);
+                Optional.ofNullable(writers.get(copy)).ifPresent(Writer::requestFence);
+            }
             publishState(copy);
         });
         return () -> {
             cancelled.set(true);
             sinkExecutor.execute(() -> watchers.computeIfPresent(copy, (unused, copyWatchers) -> {
-                copyWatchers.remove(watcher);
+                if (copyWatchers.remove(watcher) && needsFence) {
+                    fenceWatcherCounts.computeIfPresent(copy, (key, count) -> count > 1 ? count - 1 : null);
+                }
                 return copyWatchers.isEmpty() ? null : copyWatchers;
             }));
         };

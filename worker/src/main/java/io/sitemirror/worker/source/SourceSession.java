@@ -142,7 +142,7 @@ final class SourceSession {
         RemoteTopic copy = catalog.remoteTopics().get(stream.getTopic());
         if (copy != null
                 && copy.origin().site().equals(targetSite) == (inquiry != null)
-                && TopicNames.isCopiedTo(context.config().get(), receiver, copy.origin())) {
+                && TopicNames.isServedTo(context.config().get(), receiver, copy.origin())) {
             stream.setPriority(getPriority(copy.origin().name(), priorityCache));
             if (inquiry == null && !admitsRecords(stream, copy.origin())) {
                 stream.onCopyEnd(true);

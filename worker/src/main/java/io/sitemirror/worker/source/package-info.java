@@ -20,10 +20,16 @@
  *   <li>A lost tail is served from the last offset that the peer certainly has. The peer drops the records that it
  *       finds in its earlier segments.
  *   <li>Records that compaction has removed are passed, because later ones supersede them. A peer that is more than
- *       {@code delete.retention.ms} behind waits for the origin, because those records can include a tombstone.
+ *       {@code delete.retention.ms} behind waits for the origin at any skipped offset, which can have had a tombstone.
  *   <li>At records that retention has deleted, and at skipped offsets of a map that was rebuilt from headers, the peer
  *       waits for the origin. It passes them once the origin lacks them too or is declared lost.
- *   <li>Foreign and adopted records are never served, and no record is served to its origin.
+ *   <li>Foreign and adopted records are never served. No record is served to its origin, or to a site that the
+ *       origin's flows leave out.
+ *   <li>An answer at a gap waits until a former owner's last batch is fenced, and until the writer has appended the
+ *       queued records that the origin may have lost.
  * </ul>
+ *
+ * <p>After a gap, the peer audits the answers: {@code CopyAudit} names the last record of each lost tail, and
+ * {@code CopyLookup} searches the peer's copy for it.
  */
 package io.sitemirror.worker.source;

@@ -8,6 +8,7 @@ import java.util.UUID;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicIdPartition;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,6 +18,7 @@ public final class ProblemRegistry {
     public static final Pattern CONTROL_CHARACTER =
             Pattern.compile("[\\p{Cc}\\x{61C}\\x{200E}\\x{200F}\\x{2028}-\\x{202E}\\x{2066}-\\x{2069}]");
 
+    private static final Pattern NUMBER = Pattern.compile("[0-9]+");
     private static final Logger LOG = LoggerFactory.getLogger(ProblemRegistry.class);
     private static final int MAX_PROBLEMS_PER_KIND = 50_000;
 
@@ -33,7 +35,7 @@ public final class ProblemRegistry {
         return CONTROL_CHARACTER.matcher(text).replaceAll("?");
     }
 
-    /** Adds or replaces the problem of this kind and subject. A change is logged while the kind has few problems. */
+    /** Adds or replaces the problem of this kind and subject. A change of more than its numbers is logged while the kind has few problems. */
     public void report(String kind, String subject, String cause, String fix) {
         addProblem(new Problem(kind, subject, cause, fix));
     }
@@ -64,6 +66,11 @@ public final class ProblemRegistry {
                 "Make the application write to a topic of its own site, and give no application Write on copies.",
                 System.currentTimeMillis(),
                 offset);
+        reportIncident(incident);
+    }
+
+    /** Has no effect if the last incident of its kind and subject has the same ID. */
+    public void reportIncident(Incident incident) {
         if (incidents.addIncident(incident)) {
             logProblem(incident.toProblem());
         }
@@ -109,10 +116,20 @@ public final class ProblemRegistry {
                         .formatted(problem.kind(), problem.subject(), problem.cause(), problem.fix())));
     }
 
+    /** A count or an age in the cause can change with each report. */
+    private static boolean differsOnlyInNumbers(Problem problem, @Nullable Problem previous) {
+        return previous != null
+                && (problem.equals(previous)
+                        || NUMBER.matcher(problem.cause() + problem.fix())
+                                .replaceAll("")
+                                .equals(NUMBER.matcher(previous.cause() + previous.fix())
+                                        .replaceAll("")));
+    }
+
     private synchronized void addProblem(Problem problem) {
         Map<String, Problem> problems = problemsByKind.computeIfAbsent(problem.kind(), key -> new LinkedHashMap<>());
         Problem previous = problems.put(problem.subject(), problem);
-        if (problems.size() <= MAX_LOGGED_PROBLEMS_PER_KIND && !problem.equals(previous)) {
+        if (problems.size() <= MAX_LOGGED_PROBLEMS_PER_KIND && !differsOnlyInNumbers(problem, previous)) {
             logProblem(problem);
         } else if (problems.size() - 1 == MAX_LOGGED_PROBLEMS_PER_KIND && previous == null) {
             LOG.warn(

@@ -126,6 +126,10 @@ public final class Readiness {
         }
     }
 
+    public void addUnansweredBrokers() {
+        failures.add("The broker that coordinates this site's workers does not answer.");
+    }
+
     /** Returns whether an unreachable site is left out, which the reachable ones must confirm. */
     public boolean hasPresumedDarkSites() {
         return !presumedDarkSites.isEmpty();

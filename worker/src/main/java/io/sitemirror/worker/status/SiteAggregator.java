@@ -139,8 +139,10 @@ public final class SiteAggregator {
     }
 
     private CatchUpStatus aggregateCatchUp(Selection<FlowStatus> flows, boolean shardUnreported) {
-        // A worker reports no flow until it has its assignment and the topic catalog.
-        boolean complete = !shardUnreported && flows.getCurrent().count() == reports.size();
+        // A worker reports no flow until it has its assignment and the topic catalog, and a new copy only later.
+        boolean complete = !shardUnreported
+                && flows.getCurrent().count() == reports.size()
+                && flows.getSum(FlowStatus::partitionCount) >= flows.getMax(FlowStatus::sitePartitionCount);
         return new CatchUpStatus(
                 flows.getSum(flow -> flow.catchUp().laggingPartitionCount()),
                 complete ? flows.getMin(flow -> flow.catchUp().unchangedMs()) : 0,

@@ -12,7 +12,11 @@ import org.apache.kafka.common.config.TopicConfig;
 /** Derives a copy's topic configs from its origin's. Replication, flushing and throttling stay site-local. */
 public final class CopyConfigs {
     /** The entries that an origin's leader adds to a topic's configs. No broker gets them. */
-    private static final Set<String> ANNOTATION_NAMES = Set.of(Restriction.CONFIG_NAME, FlowTargets.CONFIG_NAME);
+    /** Marks, only in a peer's list of its copies, a topic that the origin no longer exports. */
+    public static final String DELETED_ANNOTATION = "sitemirror.deleted";
+
+    private static final Set<String> ANNOTATION_NAMES =
+            Set.of(Restriction.CONFIG_NAME, FlowTargets.CONFIG_NAME, DELETED_ANNOTATION);
 
     private static final int MAX_VALUE_LENGTH = 100;
 
@@ -81,7 +85,7 @@ public final class CopyConfigs {
     }
 
     /** Returns {@code configs} with an annotation. Empty configs mean that a topic is not exported, and stay empty. */
-    static Map<String, String> addAnnotation(Map<String, String> configs, String name, String value) {
+    public static Map<String, String> addAnnotation(Map<String, String> configs, String name, String value) {
         if (configs.isEmpty() || value.equals(configs.get(name))) {
             return configs;
         }

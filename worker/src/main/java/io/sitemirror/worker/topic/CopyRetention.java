@@ -109,10 +109,15 @@ public final class CopyRetention {
 
     /** Returns whether the origin is compacted, but an override or a pause decides on the compaction of the copy. */
     public boolean ignoresOriginsCompaction() {
+        return overridesOriginsCompaction()
+                || (inputs.origin().isCompacted() && RetentionValues.isTrimmedValue(selectCompactionLagMs()));
+    }
+
+    /** Returns whether the origin is compacted, but an override decides on the compaction of the copy. */
+    public boolean overridesOriginsCompaction() {
         return inputs.origin().isCompacted()
                 && (inputs.overrides().containsKey(CLEANUP_POLICY_CONFIG)
-                        || inputs.overrides().containsKey(MIN_COMPACTION_LAG_MS_CONFIG)
-                        || RetentionValues.isTrimmedValue(selectCompactionLagMs()));
+                        || inputs.overrides().containsKey(MIN_COMPACTION_LAG_MS_CONFIG));
     }
 
     /** Returns whether {@code configs} are those of {@link CopyLimits#withCompactionPaused}. */

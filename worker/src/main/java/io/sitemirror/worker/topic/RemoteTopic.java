@@ -53,6 +53,11 @@ public record RemoteTopic(
                 origin, name, topicId, partitionCount, maxMessageBytes, exported, adoptedPrefixes, history, missing);
     }
 
+    /** Returns whether the copy is being compacted because its origin was, or is about to be. */
+    public boolean compactsForOrigin() {
+        return origin.isCompacted() && !history.compactionPaused();
+    }
+
     /** Returns the number of first partitions, to which a rule's start position applies. */
     public int getInitialPartitionCount() {
         return partitionCount - history.addedPartitionCount();

@@ -28,13 +28,19 @@ public record TopicCatalog(
                 : null;
     }
 
+    /** Returns the number of partitions of the writable copies that {@code originSite} exports. */
+    public int countExportedPartitions(String originSite) {
+        return remoteTopics.values().stream()
+                .filter(copy -> copy.exported() && copy.origin().site().equals(originSite))
+                .mapToInt(copy -> Math.min(copy.partitionCount(), copy.origin().partitionCount()))
+                .sum();
+    }
+
     /** Returns what this site has applied to its copy of {@code partition}. */
     public AppliedSettings getAppliedSettings(OriginPartition partition) {
         RemoteTopic copy = remoteTopics.get(OriginPartition.getRemoteTopicName(partition.site(), partition.topic()));
         return copy == null
                 ? AppliedSettings.NONE
-                : new AppliedSettings(
-                        copy.origin().getRestrictionTimeMs(),
-                        copy.origin().isCompacted() && !copy.history().compactionPaused());
+                : new AppliedSettings(copy.origin().getRestrictionTimeMs(), copy.compactsForOrigin());
     }
 }

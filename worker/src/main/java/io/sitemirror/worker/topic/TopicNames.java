@@ -66,6 +66,11 @@ public final class TopicNames {
                 && findExclusion(config, origin.site(), origin.name()).isEmpty();
     }
 
+    /** Returns whether both {@code config} and the origin's last known file let a peer serve {@code origin} to {@code target}. */
+    public static boolean isServedTo(MirrorConfig config, String target, OriginTopic origin) {
+        return isCopiedTo(config, target, origin) && FlowTargets.admitsSite(config, origin, target);
+    }
+
     static boolean isLegal(String name) {
         return LEGAL_NAME.matcher(name).matches();
     }

@@ -9,22 +9,30 @@ import io.sitemirror.worker.kafka.fetch.BrokerRangeReader;
 import io.sitemirror.worker.link.Requests;
 import io.sitemirror.worker.link.Service;
 import io.sitemirror.worker.link.Transport;
+import io.sitemirror.worker.proto.DigestRange;
 import io.sitemirror.worker.proto.DigestRequest;
 import io.sitemirror.worker.proto.DigestResponse;
+import io.sitemirror.worker.proto.DigestResult;
 import io.sitemirror.worker.runtime.FaultHandler;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
+import io.sitemirror.worker.topic.admin.TopicAdmin;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.TopicConfig;
 
 /**
  * Serves {@link Service#DIGESTS}. A command asks a worker of its own site, which forwards the request to the origin, so
@@ -35,6 +43,7 @@ public final class DigestService implements AutoCloseable {
     public static final int MAX_RANGES_PER_REQUEST = 500;
 
     private static final Duration TIMEOUT = Duration.ofMinutes(5);
+    private static final Duration POLICY_TIMEOUT = Duration.ofSeconds(30);
     private static final int MAX_QUEUED_REQUESTS = 16;
 
     /** Answers for the local copies. */
@@ -53,6 +62,7 @@ public final class DigestService implements AutoCloseable {
     private final String site;
     private final ObservableValue<MirrorConfig> config;
     private final KafkaClients clients;
+    private final TopicAdmin admin;
     private final Transport transport;
     private final Membership membership;
     private final ObservableValue<TopicCatalog> catalog;
@@ -62,6 +72,7 @@ public final class DigestService implements AutoCloseable {
             String site,
             ObservableValue<MirrorConfig> config,
             KafkaClients clients,
+            TopicAdmin admin,
             Transport transport,
             Membership membership,
             ObservableValue<TopicCatalog> catalog,
@@ -69,6 +80,7 @@ public final class DigestService implements AutoCloseable {
         this.site = site;
         this.config = config;
         this.clients = clients;
+        this.admin = admin;
         this.transport = transport;
         this.membership = membership;
         this.catalog = catalog;
@@ -94,6 +106,43 @@ public final class DigestService implements AutoCloseable {
         };
     }
 
+    /** Returns the IDs of those {@code topics} that the brokers of {@code originSite} compact now. */
+    public static CompletableFuture<Set<Uuid>> findCompactedTopics(
+            Transport transport, Membership membership, String originSite, List<OriginTopic> topics) {
+        SiteAssignment origin = membership.getAssignments().get().get(originSite);
+        if (origin == null) {
+            return CompletableFuture.completedFuture(Set.of());
+        }
+        DigestRequest.Builder request = DigestRequest.newBuilder()
+                .setVersion(VERSION)
+                .setOriginSite(originSite)
+                .setCurrentPolicies(true);
+        topics.forEach(topic -> request.addRangesBuilder().setTopic(topic.name()));
+        return Requests.send(
+                        transport,
+                        originSite,
+                        origin.leader().address(),
+                        Service.DIGESTS,
+                        request.build().toByteArray(),
+                        POLICY_TIMEOUT)
+                .thenApply(bytes -> parseCompactedTopics(bytes, topics));
+    }
+
+    private static Set<Uuid> parseCompactedTopics(byte[] response, List<OriginTopic> topics) {
+        try {
+            Set<String> topicIds = DigestResponse.parseFrom(response).getResultsList().stream()
+                    .filter(DigestResult::getCompacted)
+                    .map(DigestResult::getTopicId)
+                    .collect(Collectors.toSet());
+            return topics.stream()
+                    .map(OriginTopic::topicId)
+                    .filter(topicId -> topicIds.contains(topicId.toString()))
+                    .collect(Collectors.toSet());
+        } catch (IOException e) {
+            throw new CompletionException(e);
+        }
+    }
+
     public void serve(Executor executor) {
         Requests.serve(
                 transport,
@@ -111,6 +160,27 @@ public final class DigestService implements AutoCloseable {
     @Override
     public void close() {
         readerThread.shutdownNow();
+    }
+
+    /** A topic whose configs cannot be read counts as not compacted. */
+    private DigestResponse describePolicies(DigestRequest request, Map<String, OriginTopic> topics) {
+        Map<String, Map<String, String>> configs = admin.describeConfigs(
+                request.getRangesList().stream()
+                        .map(DigestRange::getTopic)
+                        .filter(topics::containsKey)
+                        .distinct()
+                        .toList(),
+                (name, failure) -> {});
+        DigestResponse.Builder response = DigestResponse.newBuilder();
+        for (DigestRange range : request.getRangesList()) {
+            OriginTopic topic = topics.get(range.getTopic());
+            String policy = configs.getOrDefault(range.getTopic(), Map.of())
+                    .getOrDefault(TopicConfig.CLEANUP_POLICY_CONFIG, "");
+            response.addResultsBuilder()
+                    .setTopicId(topic == null ? "" : topic.topicId().toString())
+                    .setCompacted(OriginTopic.isCompactionPolicy(policy));
+        }
+        return response.build();
     }
 
     private static CompletableFuture<byte[]> refuseRequest(String reason) {
@@ -146,6 +216,10 @@ public final class DigestService implements AutoCloseable {
             }
             Map<String, OriginTopic> topics = new HashMap<>(catalog.get().exportedTopics());
             topics.keySet().removeIf(name -> !config.get().hasFlow(site, peerSite, name));
+            if (request.getCurrentPolicies()) {
+                return CompletableFuture.supplyAsync(
+                        () -> describePolicies(request, topics).toByteArray(), readerThread);
+            }
             return CompletableFuture.supplyAsync(
                     () -> OriginDigests.answerRequest(
                                     request, topics, isolation -> new BrokerRangeReader(clients, isolation))

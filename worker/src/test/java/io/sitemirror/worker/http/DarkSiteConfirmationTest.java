@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
@@ -37,6 +38,15 @@ class DarkSiteConfirmationTest {
 
     /** Harbor closes the connection of a request with a higher scope byte. */
     private volatile int maxScope = Byte.MAX_VALUE;
+
+    private boolean brokersAnswer = true;
+
+    @Test
+    void siteWhoseOwnBrokersDoNotAnswerIsNotReady() {
+        brokersAnswer = false;
+
+        assertThat(listFailuresAtEast("north")).singleElement().asString().contains("broker", "does not answer");
+    }
 
     @Test
     void siteThatAPeerReachesIsAwaitedUnlessItIsIgnored() {
@@ -102,7 +112,14 @@ class DarkSiteConfirmationTest {
     }
 
     private StatusService createService(String site, WorkerSample sample) {
-        Membership membership = new StaticMembership(site, WORKER);
+        Membership membership = new StaticMembership(site, WORKER) {
+            @Override
+            public void confirmAssignment(Executor executor, Consumer<SiteAssignment> callback) {
+                if (brokersAnswer) {
+                    super.confirmAssignment(executor, callback);
+                }
+            }
+        };
         membership.getAssignments().set(Map.of("east", createAssignment("east"), "harbor", createAssignment("harbor")));
         return new StatusService(
                 site,

@@ -65,6 +65,11 @@ class MissingCopyStatusTest {
                 .containsExactly("8 of 8 partitions from north are behind.");
 
         createCopy(8);
+        assertThat(new Readiness(leader.getStatusAfter(100), List.of(), Set.of()).getFailures())
+                .as("failures before a sink has reported the copy")
+                .isNotEmpty();
+
+        leaderFlow = new FlowStatus("north", 8, 8, 0, 0, 0, 0, 0, 0, false, Long.MAX_VALUE, CURRENT_FLOW.catchUp());
         status = leader.getStatusAfter(5_000);
         assertThat(status.flows().get(0).lagMs()).isZero();
         assertThat(new Readiness(status, List.of(), Set.of()).getFailures()).isEmpty();

@@ -334,6 +334,7 @@ class CopyTrimmerIT {
         for (int ageDays : new int[] {40, 30, 10, 20}) {
             harbor.copyLargeRecord(Duration.ofDays(ageDays), 700_000);
         }
+        harbor.setConfigFile("replication: {min-free-disk-percent: 0}");
         harbor.originStartOffset = 2;
         harbor.trimAfter(Duration.ZERO);
         assertThat(harbor.getLimits()).isEqualTo(CopyLimits.NONE);
@@ -341,6 +342,10 @@ class CopyTrimmerIT {
                 .contains("copy_deletion_denied", "Grant the workers Delete on the topic prefix 'north.'");
 
         assertThat(harbor.trimAfter(DELAY)).isZero();
+        assertThat(harbor.getLimits()).as("limits while the disk has room").isEqualTo(CopyLimits.NONE);
+
+        harbor.setConfigFile("replication: {min-free-disk-percent: 100}");
+        assertThat(harbor.trimAfter(Duration.ZERO)).isZero();
         assertThat(Duration.ofMillis(harbor.getLimits().retentionMs()))
                 .isBetween(Duration.ofDays(10).plusHours(1), Duration.ofDays(13));
         harbor.applyLimits();

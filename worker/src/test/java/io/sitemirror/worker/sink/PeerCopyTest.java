@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.feed.CopyListener;
 import io.sitemirror.worker.feed.CopyRequest;
 import io.sitemirror.worker.feed.CopyStart;
@@ -17,6 +18,8 @@ import io.sitemirror.worker.kafka.produce.ProduceBatch;
 import io.sitemirror.worker.offsetsync.store.SyncTopic;
 import io.sitemirror.worker.sink.status.PartitionProblems;
 import io.sitemirror.worker.status.FlowStatus;
+import io.sitemirror.worker.status.Incident;
+import io.sitemirror.worker.status.IncidentLedger;
 import io.sitemirror.worker.status.Problem;
 import io.sitemirror.worker.testing.SimulatedLog;
 import io.sitemirror.worker.testing.TestConfigs;
@@ -672,6 +675,156 @@ class PeerCopyTest {
     }
 
     @Test
+    void servesNoSiteThatOnlyTheOriginsFileExcludes() {
+        lagHarbor(() -> partition.appendRecords(20));
+        sites.east.setOriginConfig("sitemirror.targets", "east,!harbor");
+        loseNorth(10_000);
+
+        assertHarborHas(5);
+    }
+
+    @Test
+    void waitsForTheOriginIfThePeerMayHaveMissedATombstoneToo() {
+        sites.isolate(sites.harbor);
+        sites.isolate(sites.east);
+        sites.advanceMillis(4_000);
+        appendCompactableRecords();
+        partition.compactOrigin();
+        sites.harbor.setTombstoneRetention(Duration.ofSeconds(30));
+        sites.advanceMillis(40_000);
+        sites.heal(sites.north, sites.east);
+        sites.advanceMillis(10_000);
+        assertThat(partition.getCopiedNumbers(sites.east)).endsWith(24);
+
+        loseNorth(10_000);
+
+        assertHarborHas(5);
+        assertThat(sites.harbor.getProblemKinds()).contains(LongerCopyReporter.LONGER_COPY_AT_PEER);
+    }
+
+    @Test
+    void continuesAfterAMarkerAtWhichTheOriginLostItsTail() {
+        lagHarbor(() -> {
+            partition.appendTransaction(3, true);
+            partition.appendTransaction(2, false);
+            sites.advanceMillis(1_000);
+            partition.loseTail(9, false);
+            partition.appendRecords(5);
+        });
+
+        loseNorth(10_000);
+
+        assertHarborHas(13);
+    }
+
+    @Test
+    void getsATailThatThePeerHadOnlyQueuedWhenARestoredOriginReusedItsLeaderEpoch() {
+        sites.isolate(sites.harbor);
+        sites.advanceMillis(4_000);
+        sites.east.getLog(0).setHealth(SimulatedLog.Health.BELOW_MIN_ISR);
+        partition.getOriginLog().electLeader();
+        partition.appendRecords(10);
+        sites.advanceMillis(5_000);
+        sites.isolate(sites.north);
+        sites.north.restartWorker(0, () -> partition.loseTail(5, true));
+        sites.north.assignShards(0);
+        partition.appendRecords(3);
+        sites.heal(sites.east, sites.harbor);
+        sites.heal(sites.north, sites.harbor);
+        sites.advanceMillis(10_000);
+
+        sites.east.getLog(0).setHealth(SimulatedLog.Health.WRITABLE);
+        sites.network.healAll();
+        sites.advanceMillis(20_000);
+
+        assertHarborHas(18);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void agreesWithItsPeerOnAKilledWorkersDelayedBatch(boolean arrivesBeforeTheQuestion) {
+        try (ThreeSiteFixture shardedSites = new ThreeSiteFixture(new Random(1), 2, "delete", true)) {
+            OriginHistoryModel model = new OriginHistoryModel(shardedSites, 0);
+            shardedSites.east.assignShards(0, 0);
+            model.appendRecords(5);
+            shardedSites.advanceMillis(5_000);
+            shardedSites.isolate(shardedSites.harbor);
+            shardedSites.advanceMillis(4_000);
+            Runnable sendDelayedBatch = shardedSites.east.cluster.delayNextProduceRequest();
+            model.appendRecords(3);
+            shardedSites.advanceMillis(300);
+            shardedSites.isolate(shardedSites.north);
+            shardedSites.east.restartWorker(0, () -> {});
+            shardedSites.east.assignShards(1, 1);
+            shardedSites.advanceMillis(1_000);
+            shardedSites.north.restartWorker(0, () -> model.loseTail(5, false));
+            shardedSites.north.assignShards(0);
+            model.appendRecords(1);
+            shardedSites.heal(shardedSites.east, shardedSites.harbor);
+            shardedSites.heal(shardedSites.north, shardedSites.harbor);
+
+            shardedSites.advanceMillis(arrivesBeforeTheQuestion ? 0 : 5_000);
+            sendDelayedBatch.run();
+            shardedSites.advanceMillis(5_000);
+            shardedSites.network.healAll();
+            shardedSites.advanceMillis(30_000);
+
+            assertThat(model.getCopiedNumbers(shardedSites.harbor))
+                    .isEqualTo(model.getCopiedNumbers(shardedSites.east))
+                    .hasSize(arrivesBeforeTheQuestion ? 9 : 6);
+        }
+    }
+
+    /** Harbor has no peer at the gap, so it has no incident from which an audit could start. */
+    @Test
+    void reportsALostTailThatItHasPassedOnceUntilAnAcknowledgement() {
+        lagHarbor(() -> partition.appendRecords(20));
+        MirrorConfig config = sites.harbor.config.get();
+        sites.harbor.config.set(TestConfigs.createThreeSites("flows: [{from: north, to: harbor}]"));
+        partition.loseTail(0, false);
+        partition.appendRecords(1);
+        sites.network.healAll();
+        sites.advanceMillis(20_000);
+        sites.harbor.config.set(config);
+
+        restartHarbor();
+        IncidentLedger incidents = sites.harbor.problems.getIncidents();
+        Incident incident = incidents.findOpenIncident(
+                Incident.toKey(PartitionProblems.RECORDS_ONLY_AT_PEER, ThreeSiteFixture.COPY + "-0"));
+        assertThat(incident).extracting(Incident::cause).asString().contains("Site east", "offset 24");
+
+        incidents.withdrawIncident(incident);
+        restartHarbor();
+        assertThat(sites.harbor.getProblemKinds()).doesNotContain(PartitionProblems.RECORDS_ONLY_AT_PEER);
+    }
+
+    /** South has passed the lost tail while East was unreachable, and answers Harbor first. */
+    @Test
+    void asksTheOtherPeersAtANewLeaderEpochOfAPeersStream() {
+        ThreeSiteFixture.Site south = sites.addSouth();
+        sites.advanceMillis(5_000);
+        sites.isolate(sites.harbor);
+        sites.isolate(south);
+        sites.advanceMillis(4_000);
+        partition.appendRecords(5);
+        partition.appendRecords(5);
+        sites.advanceMillis(1_000);
+        sites.isolate(sites.east);
+        partition.loseTail(10, false);
+        partition.appendRecords(5);
+        sites.heal(sites.north, south);
+        sites.advanceMillis(20_000);
+        assertThat(partition.getCopiedNumbers(south)).hasSize(15);
+
+        sites.harbor.config.set(TestConfigs.createSites("north", "south", "harbor", "east"));
+        sites.heal(south, sites.harbor);
+        sites.heal(sites.east, sites.harbor);
+        sites.advanceMillis(30_000);
+
+        assertHarborHas(20);
+    }
+
+    @Test
     void servesNoCopyToItsOrigin() {
         List<CopyListener.End> ends = new ArrayList<>();
         OriginPosition start = new OriginPosition(partition.getOriginLog().getTopicId(), -1, 0);
@@ -685,7 +838,7 @@ class PeerCopyTest {
                         new CopyRequest(
                                         start,
                                         TargetCopy.createEmpty(true),
-                                        new OriginState(OriginState.Verdict.NONE, null, null, null),
+                                        new OriginState(OriginState.Verdict.NONE, null, null, null, false),
                                         true)
                                 .withFollow(),
                         new CopyListener() {
@@ -841,6 +994,12 @@ class PeerCopyTest {
         sites.advanceMillis(4_000);
         writes.run();
         sites.advanceMillis(5_000);
+    }
+
+    private void restartHarbor() {
+        IntStream.range(0, 2).forEach(index -> sites.harbor.restartWorker(index, () -> {}));
+        sites.harbor.assignShards(0, 1);
+        sites.advanceMillis(30_000);
     }
 
     private void loseNorth(long durationMs) {

@@ -75,7 +75,7 @@ class RecordQueueTest {
         queue.resolveDivergence(queue.getUnresolvedDivergence().reported(), null, 10, 12);
         queue.onBlock(createBlock(10, 11));
 
-        for (long copyOffset = 100; queue.advanceToRecords(recorder, gap -> true); ) {
+        for (long copyOffset = 100; queue.advanceToRecords(recorder, false, gap -> true); ) {
             int recordCount = queue.selectRecords(1_000, false, null).getRecordCount();
             queue.acknowledgeRecords(recordCount, copyOffset, recorder, new FlowCounters());
             copyOffset += recordCount;

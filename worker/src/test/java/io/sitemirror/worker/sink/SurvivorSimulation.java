@@ -9,6 +9,7 @@ import io.sitemirror.worker.sink.ThreeSiteFixture.Site;
 import io.sitemirror.worker.status.Problem;
 import io.sitemirror.worker.testing.TestConfigs;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.function.IntFunction;
@@ -37,8 +38,8 @@ final class SurvivorSimulation implements AutoCloseable {
     private static final List<Outcome> ELECTION_OUTCOMES = List.of(
             Outcome.STAYS_DARK, Outcome.LOST_TAIL, Outcome.TAIL_RETURNS, Outcome.TAIL_RETURNS, Outcome.TAIL_RETURNS);
 
-    private static final List<String> LOSS_KINDS =
-            List.of(RECORDS_ONLY_AT_PEER, FORMER_TOPIC_UNFINISHED, "offsets_deleted");
+    private static final List<String> LOSS_KINDS = List.of(
+            RECORDS_ONLY_AT_PEER, FORMER_TOPIC_UNFINISHED, "offsets_deleted", LongerCopyReporter.LONGER_COPY_AT_PEER);
 
     private enum Outcome {
         STAYS_DARK,
@@ -375,23 +376,20 @@ final class SurvivorSimulation implements AutoCloseable {
 
     /** A site reports the records of its peer that it has passed unasked, and no others. */
     private void checkReports(Site site) {
-        for (int waitedMs = 0;
-                assignsHistoryIds && site.getProblemKinds().contains(PEER_UNANSWERED);
-                waitedMs += 1_000) {
-            assertThat((long) waitedMs)
-                    .as("time for which %s has not settled an unanswered gap", site.name)
-                    .isLessThan(CONVERGENCE_TIMEOUT_MS);
+        for (long waitedMs = 0; waitedMs < CONVERGENCE_TIMEOUT_MS && awaitsReport(site); waitedMs += 1_000) {
             sites.advanceMillis(1_000);
         }
+        if (assignsHistoryIds || !site.getProblemKinds().contains(LongerCopyReporter.LONGER_COPY_AT_PEER)) {
+            assertThat(site.getProblemKinds())
+                    .as("problems of %s, which has not settled an unanswered gap", site.name)
+                    .doesNotContain(PEER_UNANSWERED);
+        }
         for (OriginHistoryModel partition : partitions) {
-            List<String> kinds = site.problems.getProblems().stream()
-                    .filter(problem -> problem.subject().equals(ThreeSiteFixture.COPY + "-" + partition.getIndex()))
-                    .map(Problem::kind)
-                    .toList();
+            List<String> kinds = listProblemKinds(site, partition);
             BitSet passedNumbers = partition.findPassedNumbers(site, getPeer(site));
             String description = "incidents of partition %d at %s, which lacks %s"
                     .formatted(partition.getIndex(), site.name, passedNumbers);
-            if (!passedNumbers.isEmpty() && assignsHistoryIds) {
+            if (!passedNumbers.isEmpty()) {
                 assertThat(kinds).as(description).containsAnyElementsOf(LOSS_KINDS);
             } else if (!hasCompacted
                     && !hasTrimmed
@@ -400,6 +398,24 @@ final class SurvivorSimulation implements AutoCloseable {
                 assertThat(kinds).as(description).doesNotContain(RECORDS_ONLY_AT_PEER);
             }
         }
+    }
+
+    private boolean awaitsReport(Site site) {
+        return site.getProblemKinds().contains(PEER_UNANSWERED)
+                || partitions.stream()
+                        .anyMatch(partition -> !partition
+                                        .findPassedNumbers(site, getPeer(site))
+                                        .isEmpty()
+                                && Collections.disjoint(listProblemKinds(site, partition), LOSS_KINDS));
+    }
+
+    /** The problem of a longer copy has no partition as its subject. */
+    private static List<String> listProblemKinds(Site site, OriginHistoryModel partition) {
+        return site.problems.getProblems().stream()
+                .filter(problem -> problem.subject().equals(ThreeSiteFixture.COPY + "-" + partition.getIndex())
+                        || problem.kind().equals(LongerCopyReporter.LONGER_COPY_AT_PEER))
+                .map(Problem::kind)
+                .toList();
     }
 
     private boolean advanceUntilEqual(boolean originServes, long timeoutMs) {

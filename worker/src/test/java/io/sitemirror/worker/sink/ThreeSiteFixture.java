@@ -65,6 +65,7 @@ final class ThreeSiteFixture implements AutoCloseable {
     private final int partitionCount;
     private final String cleanupPolicy;
     private final boolean assignsHistoryIds;
+    private Site south;
 
     ThreeSiteFixture(Random random, int partitionCount, String cleanupPolicy, boolean assignsHistoryIds) {
         this.assignsHistoryIds = assignsHistoryIds;
@@ -86,7 +87,20 @@ final class ThreeSiteFixture implements AutoCloseable {
     }
 
     List<Site> getSites() {
-        return List.of(north, east, harbor);
+        return south == null ? List.of(north, east, harbor) : List.of(north, east, harbor, south);
+    }
+
+    /** Adds a third target. */
+    Site addSouth() {
+        Site site = new Site("south");
+        south = site;
+        MirrorConfig fourSites = TestConfigs.createSites("north", "east", "harbor", "south");
+        getSites().forEach(configured -> configured.config.set(fourSites));
+        site.cluster.createTopic(COPY, partitionCount);
+        site.receiveTopicList();
+        IntStream.range(0, WORKER_COUNT).forEach(site::startWorker);
+        site.assignShards(0, 1);
+        return site;
     }
 
     /** Creates or recreates the origin topic. The other sites learn of it in {@link Site#receiveTopicList}. */
@@ -171,9 +185,12 @@ final class ThreeSiteFixture implements AutoCloseable {
         }
 
         void setTombstoneRetention(Duration retention) {
+            setOriginConfig("delete.retention.ms", Long.toString(retention.toMillis()));
+        }
+
+        void setOriginConfig(String configName, String value) {
             OriginTopic origin = catalog.get().remoteTopics().get(COPY).origin();
-            Map<String, String> configs =
-                    Map.of("cleanup.policy", cleanupPolicy, "delete.retention.ms", Long.toString(retention.toMillis()));
+            Map<String, String> configs = Map.of("cleanup.policy", cleanupPolicy, configName, value);
             setCopy(new OriginTopic("north", TOPIC, origin.topicId(), partitionCount, configs), true);
         }
 

@@ -27,4 +27,13 @@ public final class TestConfigs {
                 tls: {enabled: false}
                 """ + additionalYaml);
     }
+
+    public static MirrorConfig createSites(String... names) {
+        StringBuilder yaml = new StringBuilder("tls: {enabled: false}\nsites:\n");
+        for (int index = 0; index < names.length; index++) {
+            yaml.append("  %s: {bootstrap.servers: \"127.0.0.1:%d\", workers: [\"127.0.0.1:%d\"]}\n"
+                    .formatted(names[index], 1 + index, 11 + index));
+        }
+        return parse(yaml.toString());
+    }
 }

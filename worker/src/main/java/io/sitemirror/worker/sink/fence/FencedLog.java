@@ -178,6 +178,24 @@ public final class FencedLog implements AppendListener {
         scanLog(-1);
     }
 
+    /** Returns whether the last batch of a former owner can still be appended, because no batch has followed the claim. */
+    public boolean admitsPredecessor() {
+        return sequenceShared;
+    }
+
+    /** Rejects that batch by the session's own epoch, or only looks for it while no marker can do that. */
+    public void excludePredecessor() {
+        if (producer.producerId() == primary.producerId()
+                && primary.epoch() < MarkerWriter.FIRST_RESERVED_EPOCH
+                && predecessors.fenced()
+                && !unreadEntriesRemoved
+                && scope.session().isPrimaryAvailable()) {
+            startOwnEpoch();
+        } else {
+            verifyLog();
+        }
+    }
+
     /** Appends {@code records}, or does what must precede that and becomes idle without appending them. */
     public void appendRecords(PendingRecords records) {
         long nowNanos = scheduler.getNanoTime();

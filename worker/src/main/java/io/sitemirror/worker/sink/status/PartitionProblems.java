@@ -2,6 +2,7 @@ package io.sitemirror.worker.sink.status;
 
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.worker.runtime.PartitionFaultException;
 import io.sitemirror.worker.runtime.Scheduler;
 import io.sitemirror.worker.status.Incident;
@@ -205,12 +206,27 @@ public final class PartitionProblems {
         registry.getIncidents().withdrawIncident(incident);
     }
 
-    public void reportPassedRecords(String peer, long firstOffset) {
-        reportIncident(
+    /** A later audit that finds the same {@code lastRecord} does not undo an acknowledgement. */
+    public void reportPassedRecords(String peer, RecordFingerprint lastRecord) {
+        OriginHeader coordinates = lastRecord.coordinates();
+        registry.reportIncident(new Incident(
+                "%s/%s/%d/%d"
+                        .formatted(
+                                partition.topicId(),
+                                coordinates.topicId(),
+                                coordinates.offset(),
+                                lastRecord.checksum()),
                 RECORDS_ONLY_AT_PEER,
-                "Site %s holds records that the origin has lost, at or after offset %d. By its offset map, this copy passed them while that site did not answer, and it cannot insert them."
-                        .formatted(peer, firstOffset),
-                "Consumers that need those records must read them at site " + peer + ".");
+                subject,
+                "Site %s holds records that the origin has lost, up to offset %d in leader epoch %d of topic ID %s. This copy has passed them, and cannot insert them."
+                        .formatted(peer, coordinates.offset(), coordinates.leaderEpoch(), coordinates.topicId()),
+                "Consumers that need those records must read them at site " + peer + ".",
+                System.currentTimeMillis(),
+                -1));
+    }
+
+    public boolean areIncidentsLoaded() {
+        return registry.getIncidents().isLoaded();
     }
 
     public void reportObsoleteAdoption(long originEndOffset) {

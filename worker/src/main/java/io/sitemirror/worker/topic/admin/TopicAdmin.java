@@ -23,6 +23,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.AlterConfigsOptions;
@@ -36,6 +37,7 @@ import org.apache.kafka.clients.admin.DescribeLogDirsOptions;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsResult;
+import org.apache.kafka.clients.admin.LogDirDescription;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -272,20 +274,36 @@ public final class TopicAdmin {
 
     /** Returns the size on local disks of the largest replica of each partition of the topics {@code names}. */
     public Map<TopicPartition, Long> measureLogSizes(Set<String> names) {
-        List<Integer> brokerIds = getResult(admin.describeCluster().nodes()).stream()
-                .map(Node::id)
-                .toList();
         Map<TopicPartition, Long> logSizes = new HashMap<>();
-        getResult(admin.describeLogDirs(brokerIds, new DescribeLogDirsOptions().timeoutMs(DESCRIBE_TIMEOUT_MS))
-                        .allDescriptions())
-                .values()
-                .stream()
-                .flatMap(directories -> directories.values().stream())
+        describeLogDirectories()
                 .flatMap(directory -> directory.replicaInfos().entrySet().stream())
                 .filter(replica -> names.contains(replica.getKey().topic()))
                 .forEach(replica ->
                         logSizes.merge(replica.getKey(), replica.getValue().size(), Math::max));
         return logSizes;
+    }
+
+    /** Returns the topics with a replica on a disk that has at most {@code minFreePercent} free, or does not report that. */
+    public Set<String> findTopicsOnFullDisks(int minFreePercent) {
+        return describeLogDirectories()
+                .filter(directory -> 100.0
+                                * directory.usableBytes().orElse(0)
+                                / directory.totalBytes().orElse(1)
+                        <= minFreePercent)
+                .flatMap(directory -> directory.replicaInfos().keySet().stream())
+                .map(TopicPartition::topic)
+                .collect(Collectors.toSet());
+    }
+
+    private Stream<LogDirDescription> describeLogDirectories() {
+        List<Integer> brokerIds = getResult(admin.describeCluster().nodes()).stream()
+                .map(Node::id)
+                .toList();
+        return getResult(admin.describeLogDirs(brokerIds, new DescribeLogDirsOptions().timeoutMs(DESCRIBE_TIMEOUT_MS))
+                        .allDescriptions())
+                .values()
+                .stream()
+                .flatMap(directories -> directories.values().stream());
     }
 
     /** Returns each topic's stored bytes per offset by partition index. A small partition is absent or has 0. */

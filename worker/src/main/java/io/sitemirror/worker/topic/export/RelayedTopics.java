@@ -7,12 +7,14 @@ import io.sitemirror.worker.link.Service;
 import io.sitemirror.worker.link.Transport;
 import io.sitemirror.worker.runtime.Scheduler;
 import io.sitemirror.worker.topic.AclPolicy;
+import io.sitemirror.worker.topic.CopyConfigs;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
 import io.sitemirror.worker.topic.TopicNames;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -23,8 +25,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets a leader learn the topics of an origin that it cannot reach from the copies at other sites. The lists use the
- * protocol of the exports, with the names of the copies, and are requested only while an origin is unreachable.
+ * Lets a leader learn from the copies at other sites the topics of an origin that it cannot reach, and those that an origin
+ * has deleted or lost. The lists use the protocol of the exports, with the names of the copies.
  */
 public final class RelayedTopics {
     private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
@@ -36,8 +38,13 @@ public final class RelayedTopics {
      * An origin topic that {@code peer} copies.
      *
      * @param unrestricted whether the peer has admitted the copy although every client of its cluster may read it
+     * @param deleted whether the peer has seen the origin stop exporting the topic
      */
-    public record RelayedTopic(OriginTopic origin, String peer, boolean unrestricted) {}
+    public record RelayedTopic(OriginTopic origin, String peer, boolean unrestricted, boolean deleted) {
+        public RelayedTopic(OriginTopic origin, String peer, boolean unrestricted) {
+            this(origin, peer, unrestricted, false);
+        }
+    }
 
     private final Map<String, Integer> unreachableCheckCounts = new HashMap<>();
     private final String site;
@@ -71,16 +78,16 @@ public final class RelayedTopics {
             Map<String, OriginTopic> topics = new HashMap<>();
             for (RemoteTopic copy : catalog.remoteTopics().values()) {
                 OriginTopic origin = copy.origin();
-                if ((copy.exported() || current.lostSites().contains(origin.site()))
-                        && !copy.aclsMissing()
+                if (!copy.aclsMissing()
                         && !origin.site().equals(target)
-                        && TopicNames.isCopiedTo(current, target, origin)) {
-                    topics.put(copy.name(), renameToCopy(origin));
+                        && TopicNames.isServedTo(current, target, origin)) {
+                    boolean deleted = !copy.exported() && !current.lostSites().contains(origin.site());
+                    topics.put(copy.name(), renameToCopy(deleted ? markDeleted(origin) : origin));
                 }
             }
             List<OriginTopic> uncopiedTopics = origins.getExports().values().stream()
                     .flatMap(exports -> exports.getExpectedTopics().stream())
-                    .filter(origin -> !origin.site().equals(target) && TopicNames.isCopiedTo(current, target, origin))
+                    .filter(origin -> !origin.site().equals(target) && TopicNames.isServedTo(current, target, origin))
                     .map(this::renameToCopy)
                     .filter(expected -> !expected.equals(topics.get(expected.name())))
                     .toList();
@@ -88,16 +95,18 @@ public final class RelayedTopics {
         });
     }
 
-    /** Returns the topics of the unreachable origins, once for each peer that copies them. Thread-safe. */
+    /** Returns the topics of the unreachable origins and the deleted ones of all, once for each peer that copies them. Thread-safe. */
     public List<RelayedTopic> listTopics() {
-        Set<String> originSites = unreachableOrigins;
+        Set<String> unreachableSites = unreachableOrigins;
+        Collection<String> allSites = config.get().getOrigins(site);
         List<RelayedTopic> topics = new ArrayList<>();
         peers.getExports()
                 .forEach((peer, copies) -> copies.topics().forEach((name, copy) -> {
-                    for (String originSite : originSites) {
+                    for (String originSite : isDeleted(copy) ? allSites : unreachableSites) {
                         OriginTopic origin = renameToOrigin(originSite, copy);
                         if (origin != null) {
-                            topics.add(new RelayedTopic(origin, peer, copies.aclPolicy() == AclPolicy.NO_AUTHORIZER));
+                            topics.add(new RelayedTopic(
+                                    origin, peer, copies.aclPolicy() == AclPolicy.NO_AUTHORIZER, isDeleted(copy)));
                         }
                     }
                 }));
@@ -130,6 +139,7 @@ public final class RelayedTopics {
             for (String originSite : connectedPeers.contains(peer) ? unreachableOrigins : Set.<String>of()) {
                 Map<String, OriginTopic> topics = new HashMap<>();
                 copies.getExpectedTopics().stream()
+                        .filter(copy -> !isDeleted(copy))
                         .map(copy -> renameToOrigin(originSite, copy))
                         .filter(Objects::nonNull)
                         .forEach(topic -> topics.put(topic.name(), topic));
@@ -137,6 +147,28 @@ public final class RelayedTopics {
             }
         });
         return result;
+    }
+
+    private static OriginTopic markDeleted(OriginTopic topic) {
+        return new OriginTopic(
+                topic.site(),
+                topic.name(),
+                topic.topicId(),
+                topic.partitionCount(),
+                CopyConfigs.addAnnotation(topic.configs(), CopyConfigs.DELETED_ANNOTATION, "true"));
+    }
+
+    private static boolean isDeleted(OriginTopic copy) {
+        return copy.configs().containsKey(CopyConfigs.DELETED_ANNOTATION);
+    }
+
+    private static Map<String, String> removeDeletionMark(OriginTopic copy) {
+        if (!isDeleted(copy)) {
+            return copy.configs();
+        }
+        Map<String, String> configs = new HashMap<>(copy.configs());
+        configs.remove(CopyConfigs.DELETED_ANNOTATION);
+        return CopyConfigs.intern(Map.copyOf(configs));
     }
 
     private OriginTopic renameToCopy(OriginTopic origin) {
@@ -157,7 +189,7 @@ public final class RelayedTopics {
                         copy.name().substring(prefix.length()),
                         copy.topicId(),
                         copy.partitionCount(),
-                        copy.configs())
+                        removeDeletionMark(copy))
                 : null;
     }
 
@@ -180,7 +212,7 @@ public final class RelayedTopics {
         connectedLeaders
                 .keySet()
                 .removeIf(peer -> exports.getOrDefault(peer, SiteExports.EMPTY).aclPolicy() == AclPolicy.UNKNOWN);
-        peers.setLeaders(otherSites.isEmpty() ? Map.of() : connectedLeaders);
+        peers.setLeaders(connectedLeaders);
         connectedPeers = peers.getConnectedLeaders().keySet();
     }
 }

@@ -5,16 +5,19 @@ import io.sitemirror.worker.topic.CopyInputs;
 import io.sitemirror.worker.topic.CopyLimits;
 import io.sitemirror.worker.topic.CopyRetention;
 import io.sitemirror.worker.topic.OriginTopic;
+import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.admin.ConfigRejection;
 import io.sitemirror.worker.topic.admin.Durability;
 import io.sitemirror.worker.topic.catalog.CatalogEntry.KeptLimits;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Uuid;
@@ -32,6 +35,7 @@ final class CopyConfigurator {
     private final Map<Uuid, OriginTopic> followedOrigins = new HashMap<>();
 
     private final Map<String, Derivation> derivations = new HashMap<>();
+    private final Set<String> unconfirmedNames = new HashSet<>();
     private final ReconcilerContext context;
     private final TopicConfigCache configCache;
     private final RejectedConfigs rejectedConfigs;
@@ -130,7 +134,10 @@ final class CopyConfigurator {
 
     /** Returns whether a copy that {@link #updateConfigs} has returned ignores the compaction of its origin. */
     boolean isCompactionPaused(String name) {
-        return getDerivation(name).retention().ignoresOriginsCompaction();
+        CopyRetention retention = getDerivation(name).retention();
+        return unconfirmedNames.contains(name)
+                ? retention.overridesOriginsCompaction()
+                : retention.ignoresOriginsCompaction();
     }
 
     /** Returns false, and reports why, if {@code copy} needs its failed update before it receives further records. */
@@ -148,6 +155,9 @@ final class CopyConfigurator {
 
     private void refreshInputs(Map<String, ExistingCopy> copies) {
         rejectedConfigs.expireRejections();
+        unconfirmedNames.clear();
+        pauses.retainTopics(
+                copies.values().stream().map(copy -> copy.origin().topicId()).collect(Collectors.toSet()));
         derivations.keySet().retainAll(copies.keySet());
         Map<String, Uuid> topicIds = new HashMap<>();
         copies.forEach((name, copy) -> {
@@ -162,6 +172,13 @@ final class CopyConfigurator {
     private CopyInputs collectInputs(
             String name, ExistingCopy copy, Map<String, String> currentConfigs, Map<String, Long> keptLimits) {
         CopyLimits limits = context.copyLimits().apply(copy.topicId(), copy.origin());
+        RemoteTopic stored = context.store().getCatalog().get().remoteTopics().get(name);
+        CompactionPauses.Pause pause = copy.empty()
+                ? CompactionPauses.Pause.NONE
+                : pauses.getPause(copy.origin(), currentConfigs, stored != null && stored.compactsForOrigin());
+        if (pause == CompactionPauses.Pause.UNCONFIRMED) {
+            unconfirmedNames.add(name);
+        }
         return new CopyInputs(
                 copy.origin(),
                 currentConfigs,
@@ -169,9 +186,7 @@ final class CopyConfigurator {
                 followedOrigins.containsKey(copy.topicId()) ? followedOrigins.get(copy.topicId()) : copy.storedOrigin(),
                 keptLimits,
                 getOverrides(copy.origin()),
-                copy.origin().isCompacted() && pauses.isPaused(copy.origin().site(), currentConfigs)
-                        ? limits.withCompactionPaused()
-                        : limits,
+                pause == CompactionPauses.Pause.NONE ? limits : limits.withCompactionPaused(),
                 context.store().getState().getRequiredBatchSize(name),
                 context.store().getState().hasRetentionMargin(name),
                 suspensions.getCompaction(name),

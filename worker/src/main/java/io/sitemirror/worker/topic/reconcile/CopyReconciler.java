@@ -76,7 +76,12 @@ final class CopyReconciler {
         context.store().synchronizeAdoptions();
         Map<String, ExpectedCopy> expectedCopies =
                 getExpectedCopies(context.store().getState(), exports);
-        relayedTopics.forEach(relayed -> addRelayedTopic(relayed, expectedCopies));
+        relayedTopics.stream()
+                .filter(relayed -> !exports.getOrDefault(relayed.origin().site(), SiteExports.EMPTY)
+                                .topics()
+                                .containsKey(relayed.origin().name())
+                        || !relayed.deleted())
+                .forEach(relayed -> addRelayedTopic(relayed, expectedCopies));
         Set<String> unprotectedNames = findUnprotectedCopies(expectedCopies, findRefusal);
         Set<String> deferredNames = new HashSet<>(adoptCopies(expectedCopies));
         deferredNames.addAll(unprotectedNames);
@@ -221,10 +226,12 @@ final class CopyReconciler {
         ExpectedCopy known = expectedCopies.get(name);
         Copy stored = context.store().getState().getCopy(name);
         RemoteTopic writable = findWritableCopy(context.store().getState(), name);
-        // The copy of a lost origin counts as exported only until it has been created with all partitions.
-        boolean complete = isLost(origin)
-                ? writable != null && writable.partitionCount() >= origin.partitionCount()
-                : stored != null && !stored.topic().exported();
+        // The copy of a lost origin or deleted topic counts as exported only until it has been created with all
+        // partitions.
+        // If an operator has deleted the latter, its reservation keeps it from returning.
+        boolean created = writable != null && writable.partitionCount() >= origin.partitionCount();
+        boolean ended = stored != null && !stored.topic().exported();
+        boolean complete = (isLost(origin) || (relayed.deleted() && writable != null)) ? created : ended;
         if (!isAccepted(origin) || complete) {
             return;
         }
@@ -253,7 +260,9 @@ final class CopyReconciler {
                             name,
                             "Site " + relayed.peer() + " has this copy, but none is created at site " + context.site()
                                     + ", because the ACLs of site " + origin.site() + " are unknown.",
-                            "Restore site " + origin.site()
+                            (relayed.deleted()
+                                            ? "Delete the copy at site " + relayed.peer()
+                                            : "Restore site " + origin.site())
                                     + ", or give the copy its ACLs and list the topic in replication.acl-exempt-topics.");
         }
     }

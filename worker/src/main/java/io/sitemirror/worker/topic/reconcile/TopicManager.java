@@ -94,7 +94,8 @@ public final class TopicManager implements AutoCloseable {
             Admin admin,
             Transport transport,
             Membership membership,
-            CopyAdopter adopter) {
+            CopyAdopter adopter,
+            CompactionPauses.PolicyLookup policyLookup) {
         this.context = context;
         this.eventLoop = eventLoop;
         this.membership = membership;
@@ -105,7 +106,7 @@ public final class TopicManager implements AutoCloseable {
                 context.site(), context.config()::get, transport, eventLoop, subscriptions, cycleRequests::release);
         discovery = new TopicDiscovery(context);
         hiddenTopics = new HiddenTopicMonitor(context, admin);
-        compactionPauses = new CompactionPauses(context.nanoClock());
+        compactionPauses = new CompactionPauses(context.nanoClock(), policyLookup);
         copyReconciler = new CopyReconciler(context, adopter, compactionPauses);
         ClusterSettingsCache settings = new ClusterSettingsCache(admin, context.nanoClock());
         aclReconciler = new AclReconciler(context, admin, settings);
@@ -124,6 +125,7 @@ public final class TopicManager implements AutoCloseable {
             CatalogStore store,
             CopyAdopter adopter,
             BiFunction<Uuid, OriginTopic, CopyLimits> copyLimits,
+            CompactionPauses.PolicyLookup policyLookup,
             ProblemRegistry problems) {
         ReconcilerContext context = new ReconcilerContext(
                 site,
@@ -133,8 +135,8 @@ public final class TopicManager implements AutoCloseable {
                 new CycleProblems(site, problems),
                 copyLimits,
                 System::nanoTime);
-        TopicManager manager =
-                new TopicManager(context, clients.startEventLoop("topics"), admin, transport, membership, adopter);
+        TopicManager manager = new TopicManager(
+                context, clients.startEventLoop("topics"), admin, transport, membership, adopter, policyLookup);
         manager.observers.add(store.getCatalog().subscribe(manager.eventLoop, catalog -> manager.publishExports()));
         manager.observers.add(config.subscribe(manager.eventLoop, unused -> manager.publishExports()));
         manager.observers.add(membership.getAssignments().subscribe(manager.eventLoop, manager::onAssignments));

@@ -26,9 +26,12 @@ import io.sitemirror.worker.topic.export.SiteExports;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -79,7 +82,15 @@ final class ReconcilerFixture implements AutoCloseable {
     private final TopicDiscovery discovery = new TopicDiscovery(context);
     private final ClusterSettingsCache settings = new ClusterSettingsCache(admin, context.nanoClock());
     private final CopyAdmission admission = new CopyAdmission(context, settings, () -> "User:worker");
-    private final CompactionPauses compactionPauses = new CompactionPauses(context.nanoClock());
+    /** The origin topics whose brokers have stopped compacting since the last list. */
+    final Set<String> uncompactedNames = new HashSet<>();
+
+    private final CompactionPauses compactionPauses = new CompactionPauses(
+            context.nanoClock(),
+            (site, topics) -> CompletableFuture.completedFuture(topics.stream()
+                    .filter(topic -> !uncompactedNames.contains(topic.name()))
+                    .map(OriginTopic::topicId)
+                    .collect(Collectors.toSet())));
     private CopyReconciler copyReconciler = createCopyReconciler();
     Set<String> unlistedTopics = Set.of();
     Set<AclBinding> exportedAcls = Set.of();

@@ -157,6 +157,26 @@ class TopicReconciliationIT {
     }
 
     @Test
+    void createsTheCopyOfADeletedTopicThatOnlyAPeerKnewUnlessAnOperatorHasDeletedIt() {
+        exportTopic("remaining", 1, Map.of());
+        OriginTopic deleted = new OriginTopic("north", "unseen", getOriginId("unseen"), 2, Map.of());
+        harbor.relayedTopics.add(new RelayedTopics.RelayedTopic(deleted, "east", true, true));
+        try {
+            waitForCopy("north.unseen", 2);
+            harbor.runCyclesUntil(
+                    () -> assertThat(getCopy("north.unseen").exported()).isFalse());
+
+            harbor.deleteCopy("north.unseen");
+            for (int cycleIndex = 0; cycleIndex < 3; cycleIndex++) {
+                harbor.runCyclesUntil(() -> {});
+            }
+            assertThat(harbor.store.getState().getLocal("north.unseen")).isNull();
+        } finally {
+            harbor.relayedTopics.clear();
+        }
+    }
+
+    @Test
     void createsACopyThatFollowsPartitionsAndConfigs() {
         exportTopic("orders", 3, Map.of("cleanup.policy", "compact", "max.message.bytes", "8000000"));
         assertThat(waitForCopy("north.orders", 3).maxMessageBytes()).isEqualTo(9_001_024);
@@ -500,6 +520,28 @@ class TopicReconciliationIT {
         waitForConfigs(copy, Map.of("min.compaction.lag.ms", "27317", "max.compaction.lag.ms", "27317"));
         assertThat(getCopy(copy).history().compactionPaused()).isFalse();
         assertThat(harbor.findProblems(copy)).isEmpty();
+    }
+
+    @Test
+    void startsNoCompactionFromAListThatIsOlderThanTheOriginsStop() {
+        String copy = "north.toggled";
+        exportTopic("toggled", 1, Map.of("cleanup.policy", "delete"));
+        waitForCopy(copy, 1);
+        harbor.uncompactedNames.add("toggled");
+
+        exportTopic("toggled", 1, Map.of("cleanup.policy", "compact", "min.compaction.lag.ms", "0"));
+        waitForConfigs(copy, Map.of("cleanup.policy", "compact", "min.compaction.lag.ms", TRIMMED));
+        harbor.runCyclesUntil(
+                () -> assertThat(getCopy(copy).compactsForOrigin()).isTrue());
+        for (int cycleIndex = 0; cycleIndex < 3; cycleIndex++) {
+            harbor.runCyclesUntil(() -> {});
+            harbor.clockOffset = harbor.clockOffset.plusSeconds(30);
+        }
+        assertThat(harbor.describeConfigs(copy)).containsEntry("min.compaction.lag.ms", TRIMMED);
+
+        harbor.uncompactedNames.clear();
+        harbor.clockOffset = harbor.clockOffset.plusSeconds(30);
+        waitForConfigs(copy, Map.of("min.compaction.lag.ms", "27317"));
     }
 
     @Test
