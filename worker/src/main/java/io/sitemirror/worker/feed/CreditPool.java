@@ -8,9 +8,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 
 /**
- * Divides a target's credit among its connections: max-min fair by demand, and the remainder equally.
+ * Divides a target's credit among its connections: max-min fair by demand, and then the remainder. Both parts are
+ * weighted by the connections' subscriptions, so that backlogs end together even if credit limits them.
  *
  * <p>Demand is one second of a connection's recent rate, so a window that limits its connection grows as long as the
  * round trip is shorter than that.
@@ -20,6 +22,7 @@ final class CreditPool {
     private static final long MIN_DEMAND_BYTES = 2 << 20;
     private static final long MIN_WINDOW_BYTES = 64 << 10;
     private static final int REPORTS_PER_WINDOW = 16;
+    private static final int MAX_WEIGHT_RATIO = 3;
 
     private final List<Window> windows = new ArrayList<>();
     private final Scheduler scheduler;
@@ -34,14 +37,14 @@ final class CreditPool {
     }
 
     /** Adds a connection. {@code onChange} runs when the origin is to be told the window's state. */
-    Window openWindow(Runnable onChange) {
+    Window openWindow(IntSupplier streamCount, Runnable onChange) {
         if (windows.isEmpty()) {
             timer = scheduler.scheduleRepeatedly(Duration.ofSeconds(1).dividedBy(INTERVALS_PER_SECOND), () -> {
                 windows.forEach(Window::sampleDemand);
                 resizeWindows();
             });
         }
-        Window window = new Window(onChange);
+        Window window = new Window(streamCount, onChange);
         windows.add(window);
         resizeWindows();
         return window;
@@ -56,15 +59,25 @@ final class CreditPool {
     }
 
     private void resizeWindows() {
-        windows.sort(Comparator.comparingLong(window -> window.demandBytes));
+        // One hot partition can have as large a backlog as many others.
+        int minWeight = 1
+                + windows.stream()
+                                .mapToInt(window -> window.streamCount.getAsInt())
+                                .max()
+                                .orElse(0)
+                        / MAX_WEIGHT_RATIO;
+        windows.forEach(window -> window.weight = Math.max(minWeight, window.streamCount.getAsInt()));
+        windows.sort(Comparator.comparingDouble(window -> (double) window.demandBytes / window.weight));
+        long totalWeight = windows.stream().mapToLong(window -> window.weight).sum();
+        long unassignedWeight = totalWeight;
         long unassignedBytes = FeedProtocol.MAX_WINDOW_BYTES;
-        for (int index = 0; index < windows.size(); index++) {
-            Window window = windows.get(index);
-            window.shareBytes = Math.min(window.demandBytes, unassignedBytes / (windows.size() - index));
+        for (Window window : windows) {
+            window.shareBytes = Math.min(window.demandBytes, unassignedBytes * window.weight / unassignedWeight);
+            unassignedWeight -= window.weight;
             unassignedBytes -= window.shareBytes;
         }
         for (Window window : windows) {
-            window.shareBytes += unassignedBytes / windows.size();
+            window.shareBytes += unassignedBytes * window.weight / totalWeight;
             window.onChange.run();
         }
     }
@@ -72,6 +85,8 @@ final class CreditPool {
     /** The credit of one connection. */
     final class Window {
         private final Runnable onChange;
+        private final IntSupplier streamCount;
+        private long weight;
         private long shareBytes;
         private long demandBytes = MIN_DEMAND_BYTES;
         private long receivedBytes;
@@ -79,7 +94,8 @@ final class CreditPool {
         private long releasedBytes;
         private long reportedReleasedBytes;
 
-        private Window(Runnable onChange) {
+        private Window(IntSupplier streamCount, Runnable onChange) {
+            this.streamCount = streamCount;
             this.onChange = onChange;
         }
 

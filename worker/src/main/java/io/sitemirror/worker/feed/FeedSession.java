@@ -48,7 +48,7 @@ final class FeedSession implements PayloadReader.Handler {
         this.scheduler = scheduler;
         this.onHeartbeat = onHeartbeat;
         openedNanos = scheduler.getNanoTime();
-        window = creditPool.openWindow(this::scheduleRequest);
+        window = creditPool.openWindow(streamsById::size, this::scheduleRequest);
     }
 
     /** Returns the caught-up time of the current streams. */

@@ -64,6 +64,11 @@ final class FetchAdmission {
         scheduleAdmission();
     }
 
+    /** Returns whether the throttle keeps a lagging stream from fetching. */
+    boolean isThrottled() {
+        return !waitingStreams.isEmpty() && !throttle.allowsFetch(getReservedBytes());
+    }
+
     /** Queues a paused stream; it is resumed when admitted. */
     void requestFetch(OutboundStream stream) {
         if (stream.isLagging()) {

@@ -16,6 +16,7 @@ import java.net.ProtocolException;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,7 @@ final class FrameSender {
     private final Connection connection;
     private final SenderActivity activity;
     private final Supplier<FeedEvent> heartbeatFactory;
+    private final BooleanSupplier isThrottled;
     private final CompressionPolicy compression;
     private final BacklogEstimator backlog = new BacklogEstimator();
     private @Nullable Cancellable sendTimer;
@@ -60,7 +62,12 @@ final class FrameSender {
     private long sentCredit;
     private long releasedCredit;
 
-    FrameSender(SourceContext context, Connection connection, Supplier<FeedEvent> heartbeatFactory) {
+    FrameSender(
+            SourceContext context,
+            Connection connection,
+            Supplier<FeedEvent> heartbeatFactory,
+            BooleanSupplier isThrottled) {
+        this.isThrottled = isThrottled;
         scheduler = context.scheduler();
         pipeline = new EncodingPipeline(scheduler, context.compressionExecutor());
         compression = new CompressionPolicy(() -> context.config().get().links().values().stream()
@@ -205,7 +212,8 @@ final class FrameSender {
         connection.reportBacklog(backlog.getEncodedBytes(unsentBytes));
         boolean writable = connection.isWritable();
         if (readyStreams.isEmpty() && unsentBytes == 0) {
-            enterState(backlog.getUnwrittenBytes() == 0 ? State.IDLE : State.WAITING_FOR_FETCH);
+            State waitingState = isThrottled.getAsBoolean() ? State.YIELDING_TO_POSITIONS : State.WAITING_FOR_FETCH;
+            enterState(backlog.getUnwrittenBytes() == 0 ? State.IDLE : waitingState);
         } else if (!writable) {
             enterState(State.WAITING_FOR_LINK);
         } else {
@@ -221,7 +229,9 @@ final class FrameSender {
         long elapsedNanos = activity.enterState(nextState, scheduler.getNanoTime());
         if (state == State.IDLE) {
             compression.addIdleTime(elapsedNanos);
-        } else if (state == State.ENCODING || state == State.WAITING_FOR_FETCH) {
+        } else if (state == State.ENCODING
+                || state == State.WAITING_FOR_FETCH
+                || state == State.YIELDING_TO_POSITIONS) {
             compression.addEncodingTime(elapsedNanos);
         } else if (state == State.WAITING_FOR_LINK) {
             compression.addBlockedTime(elapsedNanos);

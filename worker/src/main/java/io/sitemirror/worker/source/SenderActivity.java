@@ -13,6 +13,7 @@ final class SenderActivity {
     enum State {
         IDLE,
         WAITING_FOR_FETCH,
+        YIELDING_TO_POSITIONS,
         WAITING_FOR_LINK,
         WAITING_FOR_CREDIT,
         ENCODING
@@ -59,7 +60,7 @@ final class SenderActivity {
         if (backlogNanos >= MIN_LOGGED_DURATION.toNanos()) {
             LOG.info(
                     "Sent a backlog of {} kB as {} kB to {} in {} ms: {}% waiting for the link, {}% for the target,"
-                            + " {}% for fetches, {}% encoding",
+                            + " {}% for fetches, {}% encoding, {}% yielding to positions",
                     backlogBytes / 1000,
                     encodedBacklogBytes / 1000,
                     targetSite,
@@ -67,7 +68,8 @@ final class SenderActivity {
                     getPercentage(State.WAITING_FOR_LINK),
                     getPercentage(State.WAITING_FOR_CREDIT),
                     getPercentage(State.WAITING_FOR_FETCH),
-                    getPercentage(State.ENCODING));
+                    getPercentage(State.ENCODING),
+                    getPercentage(State.YIELDING_TO_POSITIONS));
         }
         backlogNanosByState.clear();
         backlogNanos = 0;

@@ -46,7 +46,7 @@ final class SourceSession {
         this.context = context;
         targetSite = connection.getPeerSite();
         admission = new FetchAdmission(context.scheduler());
-        sender = new FrameSender(context, connection, this::createHeartbeat);
+        sender = new FrameSender(context, connection, this::createHeartbeat, admission::isThrottled);
         heartbeatTimer = context.scheduler().scheduleRepeatedly(HEARTBEAT_INTERVAL, () -> {
             updateThrottle();
             sender.requestHeartbeat();

@@ -6,6 +6,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.worker.budget.SimulatedLink.Worker;
+import io.sitemirror.worker.link.pacing.Priority;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -63,6 +64,29 @@ class DisturbedSendersTest {
 
             assertThat(link.inboundWire.getPeakRate()).as("seed %d", seed).isLessThanOrEqualTo(BUDGET);
         }
+    }
+
+    /** The largest backlog's target is limited, so that this backlog would end late if it had to wait for the others. */
+    @Test
+    void endsTheBacklogsOfOneWorkerTogether() {
+        SimulatedLink link = new SimulatedLink(1, 1, ofMillis(90));
+        Worker worker = link.harbor.members.get(0);
+        link.simulation.advanceTime(ofSeconds(3));
+        List<SimulatedLoad> loads = Stream.generate(
+                        () -> new SimulatedLoad(worker.process, worker.pacer, link.outboundWire, Priority.DATA))
+                .limit(4)
+                .toList();
+        loads.forEach(load -> load.addBytes(3 * BUDGET));
+        loads.get(0).addBytes(3 * BUDGET);
+        loads.get(0).limitRate(BUDGET * 45 / 100);
+        worker.data.setSteadyRate(0.1 * BUDGET, link.random);
+        link.simulation.advanceTime(ofSeconds(2));
+        worker.data.pollMaxDelay();
+
+        link.simulation.advanceTime(ofMillis(16_500));
+
+        assertThat(loads).allSatisfy(load -> assertThat(load.getQueuedBytes()).isZero());
+        assertThat(worker.data.pollMaxDelay()).isLessThan(ofMillis(200));
     }
 
     private static double measureRecovery(Scenario scenario, int seed) {

@@ -1,5 +1,7 @@
 package io.sitemirror.worker.link.pacing;
 
+import it.unimi.dsi.fastutil.objects.Object2DoubleMap;
+import it.unimi.dsi.fastutil.objects.Object2DoubleOpenHashMap;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.LinkedHashSet;
@@ -9,14 +11,22 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The flows that wait to transmit, by priority and then round robin.
+ * The flows that wait to transmit, by priority and then round robin. Data flows get bytes in proportion to their backlogs, so
+ * that these end together: the last connection alone, which often has the slowest target, might not fill the lease.
  *
  * <p>If more handshakes shared the rate than it can serve within their timeout, none would complete. Only a few first flights
  * per priority therefore take part in the round robin. The others are admitted newest first, because the oldest are about to time out.
  */
 final class FlowQueue {
+    /** The least that a data flow gets, relative to the one with the largest backlog. */
+    private static final double MIN_WEIGHT = 0.25;
+
+    /** For each data flow, the {@link #virtualTime} of its next turn, as in start-time fair queueing. */
+    private final Object2DoubleMap<PacedFlow> startTimes = new Object2DoubleOpenHashMap<>();
+
     private final Set<PacedFlow> admittedFlows = new LinkedHashSet<>();
     private final List<PacedFlow> deferredFlows = new ArrayList<>();
+    private double virtualTime;
 
     /** Queues {@code flow} until it has no sendable bytes. */
     void addFlow(PacedFlow flow) {
@@ -30,6 +40,7 @@ final class FlowQueue {
     void removeFlow(PacedFlow flow) {
         admittedFlows.remove(flow);
         deferredFlows.remove(flow);
+        startTimes.removeDouble(flow);
     }
 
     /** Returns the flow whose turn it is, after admitting first flights until each priority has {@code firstFlightBytes} of them. */
@@ -41,7 +52,7 @@ final class FlowQueue {
         }
         PacedFlow selected = null;
         for (PacedFlow flow : admittedFlows) {
-            if (selected == null || flow.getPriority().compareTo(selected.getPriority()) < 0) {
+            if (selected == null || isEarlier(flow, selected)) {
                 selected = flow;
             }
         }
@@ -52,6 +63,29 @@ final class FlowQueue {
     void endTurn(PacedFlow flow) {
         admittedFlows.remove(flow);
         admittedFlows.add(flow);
+    }
+
+    /** Accounts for {@code byteCount} that a data flow is about to send. A backlog up to {@code maxLiveBytes} has the highest weight. */
+    void chargeDataTurn(PacedFlow flow, long byteCount, long maxLiveBytes) {
+        long backlogBytes = flow.getBacklogBytes();
+        double weight = 1;
+        if (backlogBytes > maxLiveBytes) {
+            for (PacedFlow other : admittedFlows) {
+                weight = Math.min(weight, (double) backlogBytes / Math.max(1, other.getBacklogBytes()));
+            }
+        }
+        virtualTime = getStartTime(flow);
+        startTimes.put(flow, virtualTime + byteCount / Math.max(MIN_WEIGHT, weight));
+    }
+
+    private boolean isEarlier(PacedFlow flow, PacedFlow other) {
+        int order = flow.getPriority().compareTo(other.getPriority());
+        return order < 0
+                || (order == 0 && flow.getPriority() == Priority.DATA && getStartTime(flow) < getStartTime(other));
+    }
+
+    private double getStartTime(PacedFlow flow) {
+        return Math.max(virtualTime, startTimes.getDouble(flow));
     }
 
     private void admitFirstFlights(long maxBytes) {

@@ -32,6 +32,9 @@ public final class Pacer {
     /** The first flights of handshakes that are sent concurrently take about this long. */
     private static final double FIRST_FLIGHT_SECONDS = 0.1;
 
+    /** A flow whose backlog takes less of the leased rate carries live records. */
+    private static final double MAX_LIVE_SECONDS = 0.25;
+
     private final Set<PacedFlow> flows = new LinkedHashSet<>();
     private final FlowQueue waitingFlows = new FlowQueue();
     private final Scheduler scheduler;
@@ -178,6 +181,9 @@ public final class Pacer {
         waitingFlows.endTurn(flow);
         int maxWireSize = (int) Math.min(availableBytes, quantum);
         int maxBytes = sendableBytes <= maxWireSize ? (int) payloadBytes : WireSize.getMaxPayloadSize(maxWireSize);
+        if (priority == Priority.DATA) {
+            waitingFlows.chargeDataTurn(flow, maxBytes, (long) (allowance.getRate() * MAX_LIVE_SECONDS));
+        }
         long wireBytes = WireSize.addHeaders(flow.transmit(maxBytes));
         getAllowance().consume(wireBytes, priority);
         return true;

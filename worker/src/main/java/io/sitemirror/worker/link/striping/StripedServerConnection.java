@@ -46,7 +46,7 @@ final class StripedServerConnection implements Connection {
                     "a connection may have at most " + StripedTransport.MAX_STRIPE_COUNT + " stripes");
         }
         stripes.add(stripe);
-        // The first stripe reports the backlog of all.
+        // The other stripes cover the backlog until its next report.
         stripe.reportBacklog(0);
         getHandler().onWritable();
     }
@@ -79,7 +79,10 @@ final class StripedServerConnection implements Connection {
 
     @Override
     public void reportBacklog(long byteCount) {
-        stripes.get(0).reportBacklog(byteCount);
+        // The pacer serves each stripe in proportion to its backlog.
+        for (Connection stripe : stripes) {
+            stripe.reportBacklog(byteCount / stripes.size());
+        }
     }
 
     @Override
