@@ -14,6 +14,7 @@ import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.offsetsync.OriginHistories;
 import io.sitemirror.worker.position.session.ShardContext;
 import io.sitemirror.worker.position.session.ShardId;
+import io.sitemirror.worker.position.shell.EngineWarmUp;
 import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.runtime.FaultHandler;
 import io.sitemirror.worker.runtime.ObservableValue;
@@ -115,6 +116,7 @@ public final class CheckpointService implements AutoCloseable {
                     .inspectGroups(response, listPositions));
             mirror.start();
             service.mirror = mirror;
+            EngineWarmUp.start(eventLoop, () -> mirror.getOwners(site).isEmpty());
             service.assignmentSubscription = membership
                     .getAssignments()
                     .subscribe(
