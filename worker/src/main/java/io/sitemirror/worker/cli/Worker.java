@@ -306,11 +306,16 @@ final class Worker {
                         shared.catalog(),
                         shared.retention()::describeCopyEnds))
                 .serve(operations);
-        serveHttp(http, status, addresses.advertised(), site, shared);
+        serveHttp(http, status, addresses.advertised(), site, shared, mirror.checkpoints());
     }
 
     private static void serveHttp(
-            HttpEndpoints http, StatusService status, HostPort address, String site, SharedServices shared) {
+            HttpEndpoints http,
+            StatusService status,
+            HostPort address,
+            String site,
+            SharedServices shared,
+            CheckpointService checkpoints) {
         PositionsClient positions = new PositionsClient(shared.transport(), site, List.of(address));
         http.serve(
                 status,
@@ -319,7 +324,8 @@ final class Worker {
                 new WorkerQueries(
                         new SiteClient(shared.transport(), site, address, positions),
                         shared.config(),
-                        shared.membership()));
+                        shared.membership(),
+                        () -> checkpoints.mustBacklogsYield(/* contended= */ false)));
     }
 
     /** Hands the shards over and stops all components. */

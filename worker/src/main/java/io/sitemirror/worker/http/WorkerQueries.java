@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the {@link SiteQueries} with the client that commands use. Thread-safe. */
@@ -34,11 +35,18 @@ public final class WorkerQueries implements SiteQueries {
     private final SiteClient client;
     private final ObservableValue<MirrorConfig> config;
     private final Membership membership;
+    private final BooleanSupplier positionsBehind;
     private final AuditCache audits;
     private @Nullable Map<String, Integer> strandedCounts;
     private @Nullable Long strandedCountsMs;
 
-    public WorkerQueries(SiteClient client, ObservableValue<MirrorConfig> config, Membership membership) {
+    /** No audit for the metrics starts while {@code positionsBehind} holds, because it would share their thread. */
+    public WorkerQueries(
+            SiteClient client,
+            ObservableValue<MirrorConfig> config,
+            Membership membership,
+            BooleanSupplier positionsBehind) {
+        this.positionsBehind = positionsBehind;
         this.client = client;
         this.config = config;
         this.membership = membership;
@@ -68,9 +76,10 @@ public final class WorkerQueries implements SiteQueries {
 
     @Override
     public AuditCache.Snapshot getExportedAudits() {
-        return membership.isLeaderOf(client.site())
-                ? audits.getSnapshot(METRICS_AUDIT_INTERVAL)
-                : new AuditCache.Snapshot(List.of(), 0);
+        if (!membership.isLeaderOf(client.site())) {
+            return new AuditCache.Snapshot(List.of(), 0);
+        }
+        return positionsBehind.getAsBoolean() ? audits.getLastSnapshot() : audits.getSnapshot(METRICS_AUDIT_INTERVAL);
     }
 
     @Override

@@ -41,8 +41,8 @@ public final class AuditCache {
 
     /** Returns the last result at once, and starts the next audits if that is older than {@code maxAge} or has failed. */
     public synchronized Snapshot getSnapshot(Duration maxAge) {
-        long ageMs = endMs == null ? Long.MAX_VALUE : monotonicTimeMs.getAsLong() - endMs;
-        Snapshot snapshot = new Snapshot(audits, ageMs);
+        Snapshot snapshot = getLastSnapshot();
+        long ageMs = snapshot.ageMs();
         if (!running
                 && (audits.isEmpty() || ageMs > maxAge.toMillis())
                 && ageMs >= MIN_INTERVAL_PER_DURATION * durationMs) {
@@ -50,6 +50,11 @@ public final class AuditCache {
             executor.execute(this::runAudits);
         }
         return snapshot;
+    }
+
+    /** Returns the last result, and starts no audit. */
+    public synchronized Snapshot getLastSnapshot() {
+        return new Snapshot(audits, endMs == null ? Long.MAX_VALUE : monotonicTimeMs.getAsLong() - endMs);
     }
 
     private void runAudits() {

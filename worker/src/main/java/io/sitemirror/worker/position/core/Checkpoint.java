@@ -3,7 +3,6 @@ package io.sitemirror.worker.position.core;
 import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /**
  * One site's position of a group in one partition.
@@ -44,12 +43,15 @@ public record Checkpoint(Version version, Progress progress, String metadata, lo
      * result of several merges does not depend on their order or on repetitions.
      */
     public static List<Checkpoint> merge(List<Checkpoint> checkpoints, Checkpoint added) {
-        if (checkpoints.stream().anyMatch(known -> known.equals(added) || known.replaces(added))) {
-            return checkpoints;
+        for (Checkpoint known : checkpoints) {
+            if (known.equals(added) || known.replaces(added)) {
+                return checkpoints;
+            }
         }
-        return Stream.concat(checkpoints.stream().filter(known -> !added.replaces(known)), Stream.of(added))
-                .sorted(LIST_ORDER)
-                .toList();
+        List<Checkpoint> merged = Selection.filter(checkpoints, known -> !added.replaces(known));
+        merged.add(added);
+        merged.sort(LIST_ORDER);
+        return List.copyOf(merged);
     }
 
     /** Returns whether this is a later checkpoint of the site of {@code other}, or one of a later generation. */

@@ -163,14 +163,20 @@ final class CheckpointSelector {
     /** The starts of superseded checkpoints are included, so that this site's next checkpoint replaces its former one. */
     private Lineage joinRelatedLineages() {
         Lineage joined = Selection.joinLineages(versions);
-        return position.checkpoints.stream()
-                .filter(checkpoint -> !checkpoint.version().fallback() && joined.supersedes(checkpoint.getLineage()))
-                .map(Checkpoint::getLineage)
-                .reduce(joined, Lineage::join);
+        Lineage related = joined;
+        for (Checkpoint checkpoint : position.checkpoints) {
+            if (!checkpoint.version().fallback() && joined.supersedes(checkpoint.getLineage())) {
+                related = related.join(checkpoint.getLineage());
+            }
+        }
+        return related;
     }
 
     /** Of equal checkpoints, the local commit remains if it is exact. */
     private void removePassedCandidates() {
+        if (candidates.size() < 2) {
+            return;
+        }
         candidates.sort(Comparator.comparing((Checkpoint checkpoint) ->
                         !(isOwnCommit(checkpoint) && checkpoint.progress().exact()))
                 .thenComparing(checkpoint -> !checkpoint.progress().exact()));

@@ -114,7 +114,7 @@ public final class GroupMachine {
         } else if (event instanceof GroupEvent.FactsReceived received) {
             ImportRules.mergeFacts(update, received.facts());
         } else if (event instanceof GroupEvent.ImportCompleted) {
-            update.changePositions(null, position -> position.clearFlags(Flag.PROVISIONAL, Flag.UNEXPLAINED_REWIND));
+            update.clearFlags(Flag.PROVISIONAL, Flag.UNEXPLAINED_REWIND);
         } else if (event instanceof GroupEvent.OffsetsDiscarded) {
             update.changePositions(null, position -> TranslationRules.discardLog(update, position));
         } else if (event instanceof GroupEvent.SeedsSelected selected) {

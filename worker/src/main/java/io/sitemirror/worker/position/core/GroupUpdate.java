@@ -80,6 +80,18 @@ final class GroupUpdate {
         }
     }
 
+    /** Clears {@code flags} in the positions that have one. The others keep their leading checkpoints. */
+    void clearFlags(Flag... flags) {
+        int mask = Position.toMask(flags);
+        for (int index = 0; index < group.getIndexLimit(); index++) {
+            if (group.hasPosition(index) && (group.table.getFlags(index) & mask) != 0) {
+                Position position = group.readPosition(index);
+                position.clearFlags(flags);
+                write(position);
+            }
+        }
+    }
+
     void notifyPositions(int changes) {
         IntStream.range(0, group.getIndexLimit())
                 .filter(group::hasPosition)
@@ -135,7 +147,7 @@ final class GroupUpdate {
             notifyPositions(GroupListener.PLAN);
             groupChanges |= GroupListener.SEED;
         }
-        if (!local.listValues().equals(formerLocal.listValues())) {
+        if (!local.hasSameValues(formerLocal)) {
             groupChanges |= GroupListener.STORE | GroupListener.SEED;
         }
         if (local.movedAway != formerLocal.movedAway && local.membersUnconfirmedUntilMs != 0) {
@@ -154,9 +166,7 @@ final class GroupUpdate {
     }
 
     private int findChanges(Position former, Position position) {
-        int changes = former.listStoredValues().equals(position.listStoredValues())
-                ? 0
-                : GroupListener.STORE | GroupListener.PLAN;
+        int changes = former.hasSameStoredValues(position) ? 0 : GroupListener.STORE | GroupListener.PLAN;
         if (position.requiredRevision > former.requiredRevision) {
             changes |= GroupListener.STORE | GroupListener.STORE_AT_ONCE;
         }
@@ -164,7 +174,8 @@ final class GroupUpdate {
                 || former.hasFlag(Flag.PROVISIONAL) != position.hasFlag(Flag.PROVISIONAL)) {
             changes |= GroupListener.EXPORT | GroupListener.PLAN;
         }
-        if (!former.listCheckpoints(site).equals(position.listCheckpoints(site))
+        if ((!former.checkpoints.equals(position.checkpoints)
+                        && !former.listCheckpoints(site).equals(position.listCheckpoints(site)))
                 || (former.hasFlag(Flag.REMOVAL_UNCHECKED) && !position.hasFlag(Flag.REMOVAL_UNCHECKED))) {
             changes |= GroupListener.EXPORT;
         }

@@ -64,17 +64,26 @@ public final class LocalFacts {
 
     /** Returns the values of all fields, for comparisons. */
     public List<Object> listValues() {
-        return Arrays.asList(
-                memberTopics,
-                patterns,
-                runTopics,
-                subscriptionCompacted,
-                startTimeMs,
-                departureTimeMs,
-                membersUnconfirmedUntilMs,
-                movedAway,
-                seeded,
-                hasRemovals,
-                overriddenRewind);
+        return Arrays.asList(collectValues());
+    }
+
+    boolean hasSameValues(LocalFacts other) {
+        return Arrays.equals(collectValues(), other.collectValues());
+    }
+
+    private @Nullable Object[] collectValues() {
+        return new @Nullable Object[] {
+            memberTopics,
+            patterns,
+            runTopics,
+            subscriptionCompacted,
+            startTimeMs,
+            departureTimeMs,
+            membersUnconfirmedUntilMs,
+            movedAway,
+            seeded,
+            hasRemovals,
+            overriddenRewind
+        };
     }
 }

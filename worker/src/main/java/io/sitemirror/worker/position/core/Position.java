@@ -207,11 +207,12 @@ public final class Position {
 
     /** Returns the checkpoint of {@code site} that has the lineage {@code expected}, or null. */
     public @Nullable Checkpoint findCheckpoint(String site, Lineage expected) {
-        return checkpoints.stream()
-                .filter(checkpoint -> checkpoint.getSite().equals(site)
-                        && checkpoint.getLineage().equals(expected))
-                .findFirst()
-                .orElse(null);
+        for (Checkpoint checkpoint : checkpoints) {
+            if (checkpoint.getSite().equals(site) && checkpoint.getLineage().equals(expected)) {
+                return checkpoint;
+            }
+        }
+        return null;
     }
 
     public List<Checkpoint> listCheckpoints(String site) {
@@ -259,7 +260,11 @@ public final class Position {
     }
     /** Returns the join of the offset's lineage and those of all checkpoints. */
     public Lineage joinLineages() {
-        return checkpoints.stream().map(Checkpoint::getLineage).reduce(lineage, Lineage::join);
+        Lineage joined = lineage;
+        for (Checkpoint checkpoint : checkpoints) {
+            joined = joined.join(checkpoint.getLineage());
+        }
+        return joined;
     }
 
     /** Returns whether the offset reflects a rewind that no checkpoint does. */
@@ -272,24 +277,33 @@ public final class Position {
 
     /** Returns the values of the stored fields, for comparisons. */
     public List<Object> listStoredValues() {
-        return Arrays.asList(
-                partition,
-                checkpoints,
-                state,
-                flags,
-                offset,
-                metadataHash,
-                recordOffset,
-                recordTimestampMs,
-                lineage,
-                plannedLineage,
-                topicId,
-                lastCommitOffset,
-                lastCommitTimeMs,
-                resetCount,
-                pendingCommit,
-                unclamped,
-                clampedEndOffset);
+        return Arrays.asList(collectStoredValues());
+    }
+
+    boolean hasSameStoredValues(Position other) {
+        return Arrays.equals(collectStoredValues(), other.collectStoredValues());
+    }
+
+    private @Nullable Object[] collectStoredValues() {
+        return new @Nullable Object[] {
+            partition,
+            checkpoints,
+            state,
+            flags,
+            offset,
+            metadataHash,
+            recordOffset,
+            recordTimestampMs,
+            lineage,
+            plannedLineage,
+            topicId,
+            lastCommitOffset,
+            lastCommitTimeMs,
+            resetCount,
+            pendingCommit,
+            unclamped,
+            clampedEndOffset
+        };
     }
 
     @Override

@@ -70,7 +70,11 @@ public record Selection(List<Version> winners, List<String> participants, boolea
     }
 
     static Lineage joinLineages(List<Version> versions) {
-        return versions.stream().map(Version::lineage).reduce(Lineage.ROOT, Lineage::join);
+        Lineage joined = Lineage.ROOT;
+        for (Version version : versions) {
+            joined = joined.join(version.lineage());
+        }
+        return joined;
     }
 
     private static boolean hasOneLineage(List<Version> versions) {

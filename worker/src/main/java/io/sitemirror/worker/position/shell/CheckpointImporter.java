@@ -91,7 +91,9 @@ final class CheckpointImporter {
             // A copy's offset map is loaded by its first translation, but an origin's end is looked up for every
             // advance.
             if (position.state != TranslationState.EXACT || table.getScope().isOrigin(position.partition)) {
-                lookupStarted |= planner.prefetchTranslation(position);
+                lookupStarted |= advanced
+                        ? planner.prefetchTranslation(position)
+                        : planner.prefetchArrival(position, checkpoint);
             }
         }
     }

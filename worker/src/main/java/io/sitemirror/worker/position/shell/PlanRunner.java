@@ -153,6 +153,18 @@ final class PlanRunner implements WritePlanner {
         return view.isPending();
     }
 
+    /** Like {@link #prefetchTranslation} after the arrival of {@code received}. It needs no plan if that continues a translation. */
+    boolean prefetchArrival(TrackedPosition position, Checkpoint received) {
+        if (!position.clamped
+                && position.getCommittedOffset() != Position.NO_OFFSET
+                && position.topicCheckNanos == TrackedPosition.NO_TIME
+                && view.select(position).findTopic() != null
+                && view.toLocal(received.progress(), position.getCommittedOffset(), 0) != null) {
+            return false;
+        }
+        return prefetchTranslation(position);
+    }
+
     /** Spares the first positions of a group a plan of their own. Returns false if a lookup is pending, which the plan must note. */
     private boolean tryPrefetchOnlyCheckpoint(TrackedPosition position) {
         Position content = position.readPosition();
