@@ -96,6 +96,8 @@ Each file records one design decision: the problem, every option with its number
 - [Budget leases](budget-leases.md)
 - [Where a recovery loses budget](budget-use.md)
 - [Pacing and overhead accounting](pacing.md)
+- [Senders that are interrupted](disturbed-senders.md)
+- [What a drain costs](drain-cost.md)
 - [Backing off when the path queues](delay-back-off.md)
 - [Striping and reconnection](striping-and-reconnection.md)
 - [TLS provider and handshake](tls-provider.md)

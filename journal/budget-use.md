@@ -41,7 +41,7 @@ Wrong guess: the stock producers take 2 vCPUs for scanning partitions, so I gene
 
 ## Not built
 
-- **A sliding window instead of the token bucket** could repay a pause. By arithmetic it recovers about 2% at the full load, but sends above the
+- **A sliding window instead of the token bucket** ([built later](disturbed-senders.md)) could repay a pause. By arithmetic it recovers about 2% at the full load, but sends above the
   leased rate for part of each second, and a lowered lease would have to wait longer before it moves.
 - **No compression on a link without a budget** would raise the JSON drain per core, and send four times the bytes over a link whose cost is unknown.
 - **Fewer copies in a drain.** In a profile of incompressible records, the JIT compiler took 27% of the workers' CPU, links 21%, sinks 17%, sources 14%
