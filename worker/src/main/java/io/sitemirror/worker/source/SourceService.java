@@ -73,7 +73,7 @@ public final class SourceService implements AutoCloseable {
                 site,
                 eventLoop,
                 compressionExecutor,
-                new BrokerLogReader(eventLoop, FETCH_INTERVAL),
+                new BrokerLogReader(eventLoop, FETCH_INTERVAL).backOffFromSlowBrokers(),
                 new SettingsVerifier(eventLoop, new BrokerSettingsReader(eventLoop.getBrokerClient())),
                 copies,
                 config,

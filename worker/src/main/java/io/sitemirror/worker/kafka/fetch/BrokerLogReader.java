@@ -38,6 +38,12 @@ public final class BrokerLogReader implements LogReader {
         epochLookup = new EpochLookup(context, ConnectionRange.LOOKUP_INDEX);
     }
 
+    /** Lets the cursors at the end of their logs fetch less often from a broker whose requests queue. Call it before any other method. */
+    public BrokerLogReader backOffFromSlowBrokers() {
+        context.enableBackoff();
+        return this;
+    }
+
     @Override
     public LogCursor openCursor(
             TopicIdPartition partition, LogPosition position, IsolationLevel isolation, LogListener listener) {

@@ -68,6 +68,7 @@ final class FetchContext {
     private final EpochRegressionCheck regressionCheck;
     private final TailSchedule tailSchedule;
     private boolean restoreCheckPending;
+    private boolean backsOff;
 
     FetchContext(KafkaEventLoop eventLoop, Duration fetchInterval) {
         this.eventLoop = eventLoop;
@@ -75,6 +76,11 @@ final class FetchContext {
         metadata = eventLoop.getBrokerClient().getMetadata();
         regressionCheck = new EpochRegressionCheck(eventLoop.getBrokerClient());
         metadata.setEpochDecreaseListener(this::checkForRestoredCluster);
+    }
+
+    /** Gives each later fetch session a {@link FetchBackoff}. */
+    void enableBackoff() {
+        backsOff = true;
     }
 
     Scheduler getScheduler() {
@@ -123,7 +129,8 @@ final class FetchContext {
                             .skip(1)
                             .mapToObj(index -> new CatchUpFetcher(this, brokerId, index, isolation))
                             .toList(),
-                    new TailFetcher(this, brokerId, firstIndex, isolation, tailSchedule));
+                    new TailFetcher(
+                            this, brokerId, firstIndex, isolation, tailSchedule, backsOff ? new FetchBackoff() : null));
         });
     }
 

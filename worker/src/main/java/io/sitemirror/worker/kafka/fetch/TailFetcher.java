@@ -16,6 +16,7 @@ import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FetchMetadata;
 import org.apache.kafka.common.requests.FetchResponse;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves the cursors that have reached the end of their logs, with one incremental fetch session. Work per fetch is
@@ -32,6 +33,7 @@ final class TailFetcher extends Fetcher {
     private final Set<SessionPartition> changedPartitions = new LinkedHashSet<>();
     private final List<BrokerCursor> joiningCursors = new ArrayList<>();
     private final TailSchedule schedule;
+    private final @Nullable FetchBackoff backoff;
     private int sessionId = FetchMetadata.INVALID_SESSION_ID;
     private int sessionEpoch = FetchMetadata.INITIAL_EPOCH;
     private long nextFetchNanos;
@@ -40,9 +42,15 @@ final class TailFetcher extends Fetcher {
     private long caughtUpNanos = Long.MIN_VALUE;
 
     TailFetcher(
-            FetchContext context, int brokerId, int connectionIndex, IsolationLevel isolation, TailSchedule schedule) {
+            FetchContext context,
+            int brokerId,
+            int connectionIndex,
+            IsolationLevel isolation,
+            TailSchedule schedule,
+            @Nullable FetchBackoff backoff) {
         super(context, brokerId, connectionIndex, isolation);
         this.schedule = schedule;
+        this.backoff = backoff;
         nextFetchNanos = context.getScheduler().getNanoTime();
     }
 
@@ -52,8 +60,10 @@ final class TailFetcher extends Fetcher {
             long previousRequestCount = requestCount;
             context.getScheduler()
                     .schedule(
-                            JOIN_TIMEOUT.plusNanos(schedule.getPeriodNanos(
-                                    partitions.size(), context.getScheduler().getNanoTime())),
+                            JOIN_TIMEOUT.plusNanos(getPauseNanos()
+                                    + schedule.getPeriodNanos(
+                                            partitions.size(),
+                                            context.getScheduler().getNanoTime())),
                             () -> {
                                 if (requestCount == previousRequestCount) {
                                     takeJoiningCursors().forEach(BrokerCursor::requestFetch);
@@ -101,7 +111,7 @@ final class TailFetcher extends Fetcher {
                     .clear();
             return sessionId != FetchMetadata.INVALID_SESSION_ID;
         }
-        request.setSessionEpoch(sessionEpoch).setMinBytes(1).setMaxWaitMs((int) MAX_WAIT.toMillis());
+        request.setSessionEpoch(sessionEpoch).setMinBytes(1).setMaxWaitMs(isProbing() ? 0 : (int) MAX_WAIT.toMillis());
         return true;
     }
 
@@ -127,11 +137,13 @@ final class TailFetcher extends Fetcher {
                 }
             }
         }
+        delayNextFetch(sentNanos);
         // A throttled response is empty even if there are records.
         if (response.throttleTimeMs() == 0) {
             long expiryNanos = sentNanos + MAX_WAIT.minusMillis(1).toNanos();
-            boolean expired =
-                    response.responses().isEmpty() && context.getScheduler().getNanoTime() >= expiryNanos;
+            boolean expired = !isProbing()
+                    && response.responses().isEmpty()
+                    && context.getScheduler().getNanoTime() >= expiryNanos;
             caughtUpNanos = expired ? expiryNanos : sentNanos;
             caughtUpRequestCount = requestCount;
         }
@@ -156,6 +168,25 @@ final class TailFetcher extends Fetcher {
         changedPartitions.clear();
         joiningCursors.clear();
         sessionEpoch = FetchMetadata.INITIAL_EPOCH;
+    }
+
+    /** Returns whether the last request is one that the broker answers without waiting for records. */
+    private boolean isProbing() {
+        return backoff != null && backoff.isProbe(requestCount);
+    }
+
+    private long getPauseNanos() {
+        return backoff == null ? 0 : backoff.getPauseNanos();
+    }
+
+    private void delayNextFetch(long sentNanos) {
+        long nowNanos = context.getScheduler().getNanoTime();
+        if (backoff != null && isProbing()) {
+            backoff.recordProbe(nowNanos - sentNanos);
+        }
+        if (getPauseNanos() > 0) {
+            nextFetchNanos = Math.max(nextFetchNanos, schedule.roundUpToInterval(nowNanos + getPauseNanos()));
+        }
     }
 
     private List<BrokerCursor> takeJoiningCursors() {

@@ -42,6 +42,10 @@ final class TailSchedule {
         return Math.max(1, intervalCount) * intervalNanos;
     }
 
+    long roundUpToInterval(long nanoTime) {
+        return -Math.floorDiv(-nanoTime, intervalNanos) * intervalNanos;
+    }
+
     /** Returns a multiple of the session's period, so that the requests to all brokers share wake-ups. */
     long getNextFetchNanos(int partitionCount, long nowNanos) {
         long periodNanos = getPeriodNanos(partitionCount, nowNanos);
