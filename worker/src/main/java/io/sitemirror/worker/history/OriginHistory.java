@@ -9,6 +9,8 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
@@ -157,8 +159,16 @@ public record OriginHistory(List<HistoryEntry> chain, List<HistoryEntry> lostEnt
         return result.equals(this) ? this : result;
     }
 
-    /** Returns this history of an origin with a peer's entries. Those that its chain lacks are lost. */
+    /** Returns this history of an origin with all entries that a peer knows. Those that its chain lacks are lost. */
     public OriginHistory addEntriesAtOrigin(Collection<HistoryEntry> entries) {
+        OriginHistory merged = addEntries(entries, getHeadId());
+        return merged.raiseIncarnations((entry, other) -> entries.stream().anyMatch(known -> known.id() == other.id())
+                && entries.stream()
+                        .noneMatch(known -> known.id() == entry.id() && known.incarnation() < other.incarnation()));
+    }
+
+    /** Like {@link #addEntriesAtOrigin}, for entries that do not show which of the chain preceded another topic. */
+    public OriginHistory addChainAtOrigin(Collection<HistoryEntry> entries) {
         return addEntries(entries, getHeadId()).raiseIncarnations();
     }
 
@@ -189,7 +199,7 @@ public record OriginHistory(List<HistoryEntry> chain, List<HistoryEntry> lostEnt
                         .max()
                         .orElse(0);
         HistoryEntry head = new HistoryEntry(id, topicId, leaderEpoch, startOffset, predecessorId, incarnation);
-        return addEntries(List.of(head), id).raiseIncarnations();
+        return addEntries(List.of(head), id).raiseIncarnations((entry, other) -> entry.id() == id);
     }
 
     /**
@@ -197,9 +207,14 @@ public record OriginHistory(List<HistoryEntry> chain, List<HistoryEntry> lostEnt
      * Only the origin calls this, after it has added the entries that a peer knows.
      */
     public OriginHistory raiseIncarnations() {
+        return raiseIncarnations((entry, other) -> false);
+    }
+
+    /** {@code followsTopic} says whether an entry of the chain is later than a lost one of another topic of the same cluster. */
+    private OriginHistory raiseIncarnations(BiPredicate<HistoryEntry, HistoryEntry> followsTopic) {
         List<HistoryEntry> raised = new ArrayList<>(chain);
         for (HistoryEntry lost : lostEntries) {
-            int index = findReplacementIndex(lost);
+            int index = findReplacementIndex(lost, followsTopic);
             if (index < raised.size()) {
                 HistoryEntry first = raised.get(index);
                 boolean restarts = !first.topicId().equals(lost.topicId()) || first.leaderEpoch() <= lost.leaderEpoch();
@@ -215,11 +230,25 @@ public record OriginHistory(List<HistoryEntry> chain, List<HistoryEntry> lostEnt
     }
 
     /** Returns the index of the first entry of the chain that replaced {@code lost}, or the chain's size. */
-    private int findReplacementIndex(HistoryEntry lost) {
-        if (chain.isEmpty() || !chain.get(0).topicId().equals(lost.topicId())) {
+    private int findReplacementIndex(HistoryEntry lost, BiPredicate<HistoryEntry, HistoryEntry> followsTopic) {
+        if (chain.isEmpty()) {
             return 0;
         }
         List<HistoryEntry> lostChain = listChain(lost.id());
+        if (!chain.get(0).topicId().equals(lost.topicId())) {
+            // A restore can undo a recreation. The chain's first entries then precede the lost topic.
+            long rootId = chain.get(0).predecessorId();
+            boolean mayBeLater = rootId != NO_ID
+                    && rootId == lostChain.get(0).predecessorId()
+                    && lost.incarnation() > chain.get(0).incarnation();
+            return !mayBeLater
+                    ? 0
+                    : IntStream.range(0, chain.size())
+                            .filter(index -> chain.get(index).incarnation() > lost.incarnation()
+                                    || followsTopic.test(chain.get(index), lost))
+                            .findFirst()
+                            .orElse(chain.size());
+        }
         // A partition that was empty or absent in a backup starts again without a predecessor.
         if (chain.get(0).predecessorId() == NO_ID
                 && lostChain.get(0).predecessorId() == NO_ID

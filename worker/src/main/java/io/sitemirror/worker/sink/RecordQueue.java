@@ -16,6 +16,8 @@ import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.worker.history.HistoryEntry;
 import io.sitemirror.worker.history.OriginHistory;
 import io.sitemirror.worker.offsetsync.PartitionRecorder;
+import io.sitemirror.worker.offsetsync.map.OffsetMap;
+import io.sitemirror.worker.offsetsync.map.Segment;
 import io.sitemirror.worker.sink.divergence.Divergence;
 import io.sitemirror.worker.sink.divergence.DivergenceResolver;
 import io.sitemirror.worker.sink.divergence.HeldRecordScan;
@@ -732,10 +734,17 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
         if (end == null) {
             return false;
         }
+        long historyId = HistoryEntry.NO_ID;
+        if (recorder.getMap() instanceof OffsetMap map) {
+            for (Segment segment : map.segments()) {
+                historyId = segment.start().topicId().equals(topicId) ? segment.historyId() : historyId;
+            }
+        }
         clear();
         position = end.position();
         lastCopiedRecord = RecordFingerprint.createUnknownBefore(position);
         recorder.recordStart(position);
+        recorder.recordHistoryId(historyId);
         return true;
     }
 

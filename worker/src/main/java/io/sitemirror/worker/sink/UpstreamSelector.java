@@ -384,11 +384,22 @@ final class UpstreamSelector implements PeerSearch.Listener {
     private void reportUnansweredGap(Gap gap, String peer) {
         OriginPosition position = gap.position();
         OriginState.Successor successor = gap.successor();
+        if (position != null && successor != null && isCleanElection(position, successor)) {
+            return;
+        }
         if (position != null && (gap.divergence() != null || (successor != null && successor.leaderEpoch() > 0))) {
             problems.reportUnansweredGap(position.offset(), peer);
         } else if (position == null && !queue.getKnownHistory().lostEntries().isEmpty()) {
             problems.reportUnansweredGap(0, peer);
         }
+    }
+
+    /** An equal epoch is that of a second question, after a first one without a record. */
+    private boolean isCleanElection(OriginPosition position, OriginState.Successor successor) {
+        return settings.get().topic().origin().hasCleanElections()
+                && position.leaderEpoch() >= 0
+                && (successor.leaderEpoch() == position.leaderEpoch() + 1
+                        || successor.leaderEpoch() == position.leaderEpoch());
     }
 
     @Override

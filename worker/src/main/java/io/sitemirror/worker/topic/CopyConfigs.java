@@ -15,8 +15,11 @@ public final class CopyConfigs {
     /** Marks, only in a peer's list of its copies, a topic that the origin no longer exports. */
     public static final String DELETED_ANNOTATION = "sitemirror.deleted";
 
+    /** See {@link OriginTopic#hasCleanElections}. */
+    public static final String CLEAN_ELECTIONS_ANNOTATION = "sitemirror.clean-elections";
+
     private static final Set<String> ANNOTATION_NAMES =
-            Set.of(Restriction.CONFIG_NAME, FlowTargets.CONFIG_NAME, DELETED_ANNOTATION);
+            Set.of(Restriction.CONFIG_NAME, FlowTargets.CONFIG_NAME, DELETED_ANNOTATION, CLEAN_ELECTIONS_ANNOTATION);
 
     private static final int MAX_VALUE_LENGTH = 100;
 

@@ -15,6 +15,14 @@ public record OriginTopic(String site, String name, Uuid topicId, int partitionC
         return isCompactionPolicy(configs.getOrDefault(TopicConfig.CLEANUP_POLICY_CONFIG, ""));
     }
 
+    /**
+     * Returns whether each partition has several replicas and no automatic unclean elections. A log then loses records only
+     * while it has no leader, and that period has a leader epoch of its own.
+     */
+    public boolean hasCleanElections() {
+        return configs.containsKey(CopyConfigs.CLEAN_ELECTIONS_ANNOTATION);
+    }
+
     public boolean hasRestriction() {
         return configs.containsKey(Restriction.CONFIG_NAME);
     }

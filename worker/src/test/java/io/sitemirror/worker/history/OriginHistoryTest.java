@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Random;
 import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OriginHistoryTest {
     private static final Uuid TOPIC_ID = new Uuid(1, 1);
@@ -44,6 +46,21 @@ class OriginHistoryTest {
                 }
             }
         });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restoreThatUndoesARecreationRaisesOnlyTheLaterEntries(boolean writesBeforeThePeerSubscribes) {
+        OriginHistory backup = OriginHistory.EMPTY.startEpoch(10, TOPIC_ID, 0, 0, 2);
+        OriginHistory peer = backup.startEpoch(11, TOPIC_ID, 2, 5, 10).startEpoch(12, new Uuid(2, 2), 0, 0, 2);
+
+        OriginHistory restored = writesBeforeThePeerSubscribes ? backup.startEpoch(13, TOPIC_ID, 2, 5, 10) : backup;
+        restored = restored.addChainAtOrigin(peer.chain()).addEntriesAtOrigin(peer.listEntries());
+        restored = writesBeforeThePeerSubscribes ? restored : restored.startEpoch(13, TOPIC_ID, 2, 5, 10);
+
+        assertThat(restored.addEntriesAtOrigin(List.of()).listEntries())
+                .extracting(entry -> entry.id() + ":" + entry.incarnation())
+                .containsExactlyInAnyOrder("10:0", "11:0", "12:1", "13:2");
     }
 
     @Test

@@ -23,6 +23,7 @@ import io.sitemirror.worker.status.IncidentLedger;
 import io.sitemirror.worker.status.Problem;
 import io.sitemirror.worker.testing.SimulatedLog;
 import io.sitemirror.worker.testing.TestConfigs;
+import io.sitemirror.worker.topic.CopyConfigs;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -572,6 +573,22 @@ class PeerCopyTest {
         assertThat(sites.harbor.getProblemKinds())
                 .filteredOn(kind -> kind.contains("peer"))
                 .isEqualTo(losesTail ? List.of(PartitionProblems.RECORDS_ONLY_AT_PEER) : List.of());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void reportsNoUnansweredGapAtAnElectionThatCannotHaveLostRecords(int electionCount) {
+        sites.harbor.setOriginConfig(CopyConfigs.CLEAN_ELECTIONS_ANNOTATION, "true");
+        sites.isolate(sites.east);
+        sites.advanceMillis(5_000);
+        IntStream.range(0, electionCount)
+                .forEach(index -> partition.getOriginLog().electLeader());
+        partition.appendRecords(1);
+        sites.advanceMillis(10_000);
+
+        assertHarborHas(6);
+        assertThat(sites.harbor.getProblemKinds().contains(PartitionProblems.PEER_UNANSWERED))
+                .isEqualTo(electionCount == 2);
     }
 
     @Test

@@ -16,7 +16,12 @@ import org.apache.kafka.common.requests.MetadataResponse;
  */
 public final class TopicLister {
     /** A topic in one broker's metadata, which may lag behind the controller's. */
-    public record ListedTopic(String name, Uuid topicId, int partitionCount, boolean internal) {}
+    public record ListedTopic(String name, Uuid topicId, int partitionCount, boolean internal, boolean replicated) {
+        /** Describes a topic of which it is unknown whether each partition has several replicas. */
+        public ListedTopic(String name, Uuid topicId, int partitionCount, boolean internal) {
+            this(name, topicId, partitionCount, internal, false);
+        }
+    }
 
     private static final int REQUEST_TIMEOUT_MS = 5_000;
 
@@ -43,7 +48,10 @@ public final class TopicLister {
                                         topic.name(),
                                         topic.topicId(),
                                         topic.partitions().size(),
-                                        topic.isInternal()))
+                                        topic.isInternal(),
+                                        topic.partitions().stream()
+                                                .allMatch(partition ->
+                                                        partition.replicaNodes().size() > 1)))
                                 .collect(Collectors.toMap(ListedTopic::name, topic -> topic))),
                         result::completeExceptionally));
         return result;

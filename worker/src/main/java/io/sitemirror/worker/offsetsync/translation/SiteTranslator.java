@@ -241,8 +241,7 @@ public final class SiteTranslator implements OffsetTranslator {
             store.getHistories()
                     .updateHistory(
                             partition,
-                            history ->
-                                    isOrigin ? history.addEntriesAtOrigin(entries) : history.addEntriesAtCopy(entries),
+                            history -> isOrigin ? history.addChainAtOrigin(entries) : history.addEntriesAtCopy(entries),
                             () -> scheduler.execute(onStored));
         }
     }

@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TopicExistsException;
@@ -90,6 +91,13 @@ final class TopicDiscovery {
         for (ListedTopic topic : topics.values()) {
             Map<String, String> configs =
                     exportedConfigs.computeIfAbsent(configCache.getConfigs(topic.name()), CopyConfigs::selectExported);
+            if (topic.replicated()
+                    && "false"
+                            .equals(configCache
+                                    .getConfigs(topic.name())
+                                    .get(TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG))) {
+                configs = CopyConfigs.addAnnotation(configs, CopyConfigs.CLEAN_ELECTIONS_ANNOTATION, "true");
+            }
             configs = FlowTargets.addToConfigs(configs, context.config().get(), context.site(), topic.name());
             int partitionCount = topic.partitionCount();
             Local stored = state.getLocal(topic.name());
