@@ -37,7 +37,12 @@ final class Handover {
     /** A member without partitions acknowledges no revocation. */
     static final long REVOCATION_TIMEOUT_MS = 2_000;
 
-    private static final int REVOCATION_HEARTBEAT_INTERVAL_MS = 200;
+    /**
+     * A member acknowledges a revocation at once, and keeps this interval for its join. Both threads of a Java 4.4 member spin
+     * while a heartbeat is pending for longer, which delays the answer further on a busy machine.
+     */
+    private static final int REVOCATION_HEARTBEAT_INTERVAL_MS = (int) REVOCATION_TIMEOUT_MS + 100;
+
     private static final long NOT_STARTED = -1;
 
     private final SessionContext context;
