@@ -1,6 +1,6 @@
 # Histories in which a gateway's consumer skipped
 
-Three histories skipped records, a fourth had done so once, and a fifth left a conflict. A gateway stores nothing, so an answer can depend only on the request, on what
+Three histories skipped records, a fourth had done so once, and a fifth left a conflict. A gateway stores nothing per fetch, so an answer can depend only on the request, on what
 the reachable sites hold, and on memory that a restart may erase. A history *cannot be closed* if another has the same three, and each answer but a lasting refusal is wrong for one of them.
 
 ## A running `assign()` consumer is past a lost tail
@@ -16,10 +16,23 @@ It has read the replacement at the origin, and moves to a copy that also holds t
 
 Only an open connection that has fetched from the group's position up to the committed one now proves that the tail was delivered (`FetchRun`). An answer to OffsetFetch proves that only for a member.
 The cost: an `assign()` consumer that passes a tail while its fetches use another gateway than its commits is refused, also after a restart, until both use the same one.
-The pending answer survives a switch (`PendingResets`). It is lost if the gateway ends between the two requests. The consumer then skips only if the route also moves to a site without the tail before its next commit.
+
+The pending answer (`PendingResets`) was only in memory. If the gateway ended between the two requests, `latest` passed the tail and all later records, and a switch to a site without the tail then accepted that commit.
+
+| Option | Verdict |
+|---|---|
+| **Store it at every reachable site, and tell the consumer 2 s after reading it back** | Chosen. Every gateway follows `__sitemirror.resets`, and answers `latest` only once it has loaded that. If no site stores it, the consumer is not told, and its commits stay deferred. It costs three idle consumers per gateway. |
+| Remember who was given `latest`, and rewind its first commit after a switch | It undoes `seekToEnd()`, and fails if the commit uses another gateway. |
+| Rewind every `assign()` consumer at its first commit after a switch | Each switch would throw in consumers with `auto.offset.reset=none`. |
+| Store it in `__sitemirror.routes` | `RestoreCheck` takes any record there as evidence, and the election reads that topic in every cycle. |
+
+It is still missed by a gateway that reads none of the sites which stored it, or lags by over 2 s. A second consumer with the same client ID ends it by fetching at or before its position.
 
 **Without a group, it cannot be closed.** Consumer A has passed the tail at the origin. Consumer B has read it at the copy, or seeks past it. After a gateway's restart both send the same Fetch to the same log.
 A rewind or a refusal would apply to B at every reconnection, for as long as the tail is retained. The same holds for a commit whose consumer fetches through another gateway, while one with the same client ID has read up to the same position through this one.
+
+A second reading confirms the argument, but only across a gateway's restart or a change of gateways. Within one gateway's lifetime the third option above would close it, for clients that survive an offset reset.
+The records concerned are ones that their origin has lost, which a direct consumer of the origin never receives either.
 
 ## A group starts at a site whose checkpoints never arrive
 
@@ -47,11 +60,20 @@ A consumer is at offset 900 of leader epoch 5. The origin returns from a backup 
 **This cannot be closed.** In the other history, the origin crashed at the time of the backup, and the consumer has read the *replacement* up to 900. All reachable sites have the same bytes in both, a restarted gateway has no memory, and the
 Fetch is equal. The first needs a rewind to 700. In the second, which is every ordinary reconnection, a rewind has no lower bound and would never end.
 
+A second reading found that the argument assumes a replacement that has already passed the consumer. Otherwise the gateway had the evidence: it refused a position beyond its origin's end,
+but served it once the origin had grown past it, which skipped the whole replacement. The connection now remembers that end for the leader epoch, and resets the consumer to the log start if its position is later found above it.
+It waits until then, because a returning peer can still raise the incarnation, after which nothing is repeated. Across leader epochs it concludes nothing, since a deposed leader can report an old end.
+
 | Way out | Why not |
 |---|---|
 | Serve an epoch only once a peer has stored its ID | An election would stop the consumers of an isolated site. A continued epoch is still not noticed. |
 | The time or a random number in the virtual offset | 5 bits remain below 2^53, and a memory snapshot starts nothing that would draw it. |
 | The gateway remembers a checksum of each partition's last batch | Not built. It would notice a continued epoch until its own restart, but could only stop the partition: the replacement has no higher numbers. |
+
+## Repeats beyond a commit interval
+
+These remain. A position is one number, so a group that must return to unread records repeats all that follow them, as after a recreation whose former topic it had not finished. Dropping those would need a stored set of
+processed ranges per position. In a split decision, each side reads the same records while it cannot hear of the other. The 1,508 repeats after an isolated restore equal the replacement's 1,500 records, and are not traced.
 
 ## A restore, and then a recreation during a cut
 

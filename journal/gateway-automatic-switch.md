@@ -34,4 +34,7 @@ refusals was removed once, and failed its test. `GatewayFaultsIT` has the nine r
 | `bench switch`, 32 Java members, while a build used the same cores | The route moved 10.1 s after the broker's end. Pause 15.8 s; all had rejoined after 26.9 s. The run was stopped before its final check. |
 | `chaos --seed 11`, one broker per site, 14 faults, load average 106 | No wrong switch, and no right one either: none of its site faults moved the route. 0 skips, 8 repeats, 0 of 2,672 writes lost. |
 
+`chaos --seed 6102` once reported a wrong switch. The report was wrong: Harbor had voted 10 s after its path to North was cut, and East 10 s after all of North's links were. The consumer moves make that cut,
+and only the fault rounds had told the classifier about theirs. The first guess, a stall caused by a concurrent build, was wrong.
+
 A rate of wrong switches needs longer runs, with three brokers per site and their faults.

@@ -40,7 +40,16 @@ A broker sees a gateway's address, and no certificate. Options for ACLs that nam
 | Refuse only the topics and groups concerned | Every request would need the check, on a path that caches access per connection. Not built. |
 | **Refuse the site** | Chosen. One ACL can stop a whole route, so `check`, `switch` and each gateway's `/status` report it for standby sites too. |
 
-Gateways list the ACLs every 5 s, so a new one is passed for up to 6 s. Authorizers that keep their rules outside Kafka's ACLs are not covered.
+Kafka announces no change of an ACL, so a new one is passed until the next listing. That was every 5 s, and now follows after 20 times the last one's duration, from 0.2 to 5 s.
+Closing the window would need a listing between each request and its response. A verdict lasts while listings fail: a lease would close all connections when one broker stalls. Authorizers that keep their rules outside Kafka's ACLs are not covered.
+
+## What `switch` checks and reports
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Which conflicts refuse a planned switch | Those of groups with a member of the route at the active site, because only members fetch their offsets again | All: any direct group could block a failback. The names in the status, which has only 20 per worker. |
+| Stranded output | A planned switch refuses it, as `/ready` does. A switch without a site prints since when that site's records may be missing, and its transactional groups. | Exit code 1 for the latter: any dark site may hold the output of a job that runs through the gateway, so every such switch would fail. |
+| A switch to the active site | It keeps the generation in the producer IDs (`Route.arrivalGeneration`). | A new one, as at first: the independent check found the retries of the writes in flight stored twice in one partition. |
 
 ## Memory
 

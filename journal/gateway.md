@@ -104,6 +104,10 @@ Once, `switch` took 17 s to return, because its write to a third site timed out;
 |---|---|
 | `bench switch --members 1000`, three times; twice with two cores for its own JVM, and once with the parallel collector | It never started. In the run with a thread dump after 180 s, over half of the classic members had no coordinator. In the first minutes the load average was 190 to 270, from spinning KIP-848 members, and threads were stalled inside the JVM. The collector, my first guess, is not the cause; starvation by those members is presumed. |
 | 752 classic, cooperative and `assign()` members in one JVM, and 248 KIP-848 members in another, each on one core, by a program that is not in the repository | All had their assignments 24 s after the kill, of which `switch` took 4 s, and 26 s after the failback. Pauses of 19 and 22 s, with saturated clients. No skip or exception; at most 83 repeats per group in both, at 4 records/s. |
+| `bench switch --members 1000 --scale 0.0001 --rate 1 --workers 1` on 3 vCPUs, all JVMs with C1 only. KIP-848 members join singly, and first. | It starts in 55 s, and completes its check: 0 skips, 0 of 1,490 writes lost, at most 619 repeats per group. All had rejoined 66 s after the kill, and **not within 180 s of the failback**. The KIP-848 members used over 2 of the 3 cores. |
+
+The gateway presumably caused that spinning: its heartbeat interval for a revocation was 200 ms, a member keeps that for its join, and it spins while a heartbeat is pending for longer than its interval. The interval is now 2.1 s.
+Joining singly among the other 752 members took 2 to 6 s each, and never finished in time.
 
 Each of 21 mutations of the fixes, applied seven at a time, failed its own unit test.
 
@@ -137,5 +141,4 @@ Jazzer ran `RequestFuzzTest` for 180 s (549,000 inputs) without a finding, befor
 ## Remaining steps, in order
 
 1. Test franz-go and a current Sarama, gateways behind one address, adopted records on real brokers, and a gateway at 90 ms from its site.
-2. Let a planned `switch` await only the groups of its route. A direct group's conflict still refuses it.
-3. Fetch sessions.
+2. Fetch sessions.

@@ -58,4 +58,3 @@ The targets are 5 s for 20,000 groups and 9,000 partitions, and 30 s for a dry r
 
 - Each query of `failover` and of the start gate waits 4 s for a dark site, so `failover --consistent` took 20 s. Only the audit omits sites without a connection.
 - `RunbookIT` adds no fourth site, and runs no client through a gateway. It checks only the path of the failback's site-wide `/ready`, which other tests' groups can keep at 503.
-- The gateway's `switch` evaluates the site's readiness without the stranded groups.
