@@ -96,6 +96,19 @@ class GatewayStartTest extends PositionScenario {
     }
 
     @Test
+    void addedTopicIsPendingUntilItHasItsSeed() {
+        north.joinGroup(GROUP, List.of(ORIGIN));
+        commitAndWait(north, 200);
+        query.getTopicsBuilder(0).setName("north.orders2");
+
+        SeedingTest.addCopies(harbor, "orders2");
+        assertThat(fetchStart().getPendingCause()).contains("new to the group");
+
+        mesh.advanceSeconds(2);
+        assertThat(fetchStart().getCommittedOffset()).isNotNegative();
+    }
+
+    @Test
     void waitsForTheCheckpointsOfASiteUntilThatIsUnreachable() {
         mesh.cutLink(north, harbor);
         mesh.cutLink(north, east);

@@ -98,7 +98,9 @@ record StartDescriber(
         long committedOffset = tracked == null ? Position.NO_OFFSET : tracked.getCommittedOffset();
         PartitionStart.Builder result = PartitionStart.newBuilder().setCommittedOffset(committedOffset);
         if (committedOffset < 0
-                && (!table.getScope().includesPartition(partition) || table.groupsToSeed.contains(group))) {
+                && (!table.getScope().includesPartition(partition)
+                        || table.groupsToSeed.contains(group)
+                        || table.topicsToSeed.contains(partition.topic()))) {
             return result.setPendingCause("the workers have not decided yet whether it is new to the group");
         }
         if (tracked == null) {
