@@ -67,7 +67,7 @@ The 7 s are [deleted since](../position-gaps.md#raised-starts), which leaves the
 
 ## A lookup before the export of a lagging consumer's commit
 
-Retention overtakes only a consumer that lags. `UnverifiedCommits` holds a commit until a later lookup of the log start if the previous commit is below the log end of 15 to 35 s ago.
+Retention overtakes only a consumer that lags. `UnverifiedCommits` holds a commit until a later lookup of the log start if the previous commit is below the log end of 30 to 65 s ago. Half of that would include consumers that lag by 15 s and commit every 5 s.
 A log start between two such commits is a gap, unless it equals one of them, as after an application's own purge. Replayed commits are checked in the same way, which covers a site without a worker.
 
 | Option | Result |
@@ -76,4 +76,4 @@ A log start between two such commits is a gap, unless it equals one of them, as 
 | Keep all commits since the last sample, and add the gap afterwards | Rejected on paper. The other sites pass the records for 5 s, and for good if the worker dies then. |
 | A lookup only for lagging consumers | Chosen. They stay on the fast path, and wait for one batched request. |
 
-**What remains.** DeleteRecords, or a retention by size or by old timestamps, removes unread records that were appended within the last 35 s, and the consumer commits before the next sample. A lookup that takes over 0.4 s uses the last sample.
+**What remains.** DeleteRecords, or a retention by size or by old timestamps, removes unread records that were appended within the last 65 s, and the consumer commits before the next sample. A lookup that takes over 0.4 s uses the last sample.

@@ -216,7 +216,7 @@ public interface OffsetTranslator {
     }
 
     /**
-     * Returns false if the record at {@code offset} is known to have been appended within the last 35 s, so that retention
+     * Returns false if the record at {@code offset} is known to have been appended within the last 65 s, so that retention
      * has not deleted it.
      */
     default boolean isLagging(TopicPartition partition, long offset) {

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** Translates the positions of one local partition, and reports when a result may have changed. */
 abstract sealed class PartitionTranslator implements LocalLog.Listener permits OriginTranslator, CopyTranslator {
     /** Times {@link SiteTranslator#LOG_START_REFRESH_INTERVAL}, it exceeds the usual commit interval and lag. */
-    private static final int SAMPLES_PER_PERIOD = 3;
+    private static final int SAMPLES_PER_PERIOD = 6;
 
     final PartitionReader reader;
     final LocalLog log;

@@ -16,7 +16,7 @@
  * deleted records that the group had not read. A site that holds such records keeps the group before them until it has
  * read them, retention removes them, or a forward reset passes them. A commit at the origin inherits the gaps that the
  * origin cannot fill. Beyond 16 gaps, the oldest losses are merged. A commit that may have passed deleted records
- * waits for a lookup of the log start: the first one of a run, and each one of a consumer that lags by over 15 to 35 s.
+ * waits for a lookup of the log start: the first one of a run, and each one of a consumer that lags by over 30 to 65 s.
  *
  * <p>The committing site may not know of a lost tail. A position beyond a copy's end in a later leader epoch therefore
  * advances only once history IDs, the origin or another copy confirm that this epoch continues the copy.
