@@ -77,6 +77,18 @@ public class PositionSimulationTest {
         assertThat(new PositionSimulation(402_081).runEpisodes().violations).isEmpty();
     }
 
+    /** An abandoned transaction commits a rewind's first offset after the owner has confirmed a later one. */
+    @Test
+    void lateCommitOfAnAbandonedTranslationHoldsNoPosition() {
+        assertThat(new PositionSimulation(410_180).runEpisodes().violations).isEmpty();
+    }
+
+    /** A site without stored state withholds its checkpoints until its first import. */
+    @Test
+    void withheldCheckpointsRaiseTheReportedAge() {
+        assertThat(new PositionSimulation(402_775).runEpisodes().violations).isEmpty();
+    }
+
     /** A copy reads the sync of a restored origin's records before the entry of their history ID. */
     @Test
     void unknownHistoryOfACopyPassesNoReplacedRecord() {
@@ -121,6 +133,9 @@ public class PositionSimulationTest {
             Map<Oracle, String> violations = statistics.runSeed(seed).violations;
             violations.forEach(
                     (oracle, violation) -> System.out.printf("Seed %d violates %s %s%n", seed, oracle, violation));
+            if (statistics.printedCount.incrementAndGet() % 1_000 == 0) {
+                System.out.printf("%d seeds have run%n", statistics.printedCount.get());
+            }
             return violations.isEmpty();
         } catch (RuntimeException | AssertionError e) {
             System.out.printf("Seed %d throws %s", seed, ExceptionUtils.getStackTrace(e));
@@ -131,6 +146,7 @@ public class PositionSimulationTest {
     /** Counts the seeds that evaluate and that violate each oracle. Thread-safe. */
     private static final class Statistics {
         final AtomicInteger seedCount = new AtomicInteger();
+        final AtomicInteger printedCount = new AtomicInteger();
         final Map<Oracle, Integer> evaluationCounts = new ConcurrentHashMap<>();
         final Map<Oracle, Integer> violationCounts = new ConcurrentHashMap<>();
 

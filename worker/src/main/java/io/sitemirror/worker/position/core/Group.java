@@ -154,9 +154,8 @@ public class Group {
      * @param firstImportExpected see {@link LogView#isFirstImportExpected}
      */
     public final List<Checkpoint> listExports(int index, boolean firstImportExpected) {
-        boolean provisional = table.hasFlag(index, Flag.PROVISIONAL);
         boolean mayBeDeleted = table.hasFlag(index, Flag.REMOVAL_UNCHECKED) && table.hasFlag(index, Flag.USED);
-        if (!settings.included() || !isStored(index) || mayBeDeleted || (provisional && firstImportExpected)) {
+        if (!settings.included() || mayBeDeleted || isWithheld(index, firstImportExpected)) {
             return List.of();
         }
         List<Checkpoint> exports = new ArrayList<>(1);
@@ -166,6 +165,11 @@ public class Group {
             }
         }
         return exports;
+    }
+
+    /** Returns whether the checkpoints at {@code index} wait for the store, or for the lineage that the first import returns. */
+    public final boolean isWithheld(int index, boolean firstImportExpected) {
+        return !isStored(index) || (firstImportExpected && table.hasFlag(index, Flag.PROVISIONAL));
     }
 
     /** Returns the facts, or null while they must not leave this site. Those of a group without a commit never do. */

@@ -48,14 +48,19 @@ public sealed interface GroupEvent {
             Adoption adoption)
             implements PositionEvent {}
 
-    /** A worker's transaction has committed {@code offset}. See {@link Committed} for {@code stateMissing}. */
+    /**
+     * A worker's transaction has committed {@code offset}. See {@link Committed} for {@code stateMissing}.
+     *
+     * @param importCompleted whether {@link ImportCompleted} has brought every rewind that the translation can reflect
+     */
     record Translated(
             TopicPartition partition,
             long offset,
             String metadata,
             long recordOffset,
             long timestampMs,
-            boolean stateMissing)
+            boolean stateMissing,
+            boolean importCompleted)
             implements PositionEvent {}
 
     /** An open transaction has a commit in {@code partition}. The event only gives the position an index. */

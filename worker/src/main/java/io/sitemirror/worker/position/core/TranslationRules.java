@@ -19,7 +19,7 @@ final class TranslationRules {
                 position.lineage = position.plannedLineage;
                 position.clearPlannedLineage();
             }
-        } else if (translated.offset() < position.getCommittedOffset()
+        } else if ((translated.offset() < position.getCommittedOffset() && !translated.importCompleted())
                 || (position.pendingCommit != null && position.hasUnknownRewind())) {
             position.setFlag(Flag.UNEXPLAINED_REWIND, true);
         }

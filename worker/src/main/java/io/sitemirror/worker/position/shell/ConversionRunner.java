@@ -30,7 +30,7 @@ final class ConversionRunner {
 
     private final Map<TrackedPosition, Wait> waits = new LinkedHashMap<>();
 
-    /** The converted positions whose export waits for the store, with a time before their commits. */
+    /** The converted positions whose export waits for the store or the first import, with a time before their commits. */
     private final Map<TrackedPosition, Long> unstoredSinceNanos = new LinkedHashMap<>();
 
     private final Set<TopicPartition> uncheckedPartitions = new LinkedHashSet<>();
@@ -64,8 +64,8 @@ final class ConversionRunner {
     long getOldestUnexportedNanos() {
         unstoredSinceNanos
                 .keySet()
-                .removeIf(position -> position.removed
-                        || (position.group.isStored(position.index) && !table.positionsToExport.contains(position)));
+                .removeIf(position ->
+                        position.removed || (!isWithheld(position) && !table.positionsToExport.contains(position)));
         List.copyOf(waits.keySet()).stream()
                 .filter(position -> !isWaiting(position))
                 .forEach(this::endWait);
@@ -126,7 +126,7 @@ final class ConversionRunner {
         });
         UnverifiedCommits.verifyCommits(position, table, offsets);
         boolean converted = advances.tryConvert(position) || (!view.isPending() && applyConversions(position));
-        if (converted && !group.isStored(position.index)) {
+        if (converted && isWithheld(position)) {
             unstoredSinceNanos.putIfAbsent(position, wait.sinceNanos);
         }
         if (view.isPending()) {
@@ -157,6 +157,10 @@ final class ConversionRunner {
             converted |= event instanceof GroupEvent.Converted;
         }
         return converted;
+    }
+
+    private boolean isWithheld(TrackedPosition position) {
+        return position.group.isWithheld(position.index, view.isFirstImportExpected());
     }
 
     private boolean isWaiting(TrackedPosition position) {

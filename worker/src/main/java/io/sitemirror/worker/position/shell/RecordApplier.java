@@ -22,6 +22,7 @@ final class RecordApplier implements OffsetsListener<TrackedPosition> {
     private final long knownEndOffset;
     private final boolean stateMissing;
     private final BooleanSupplier isReplaying;
+    private final BooleanSupplier isImportCompleted;
 
     /**
      * Creates an applier.
@@ -35,7 +36,9 @@ final class RecordApplier implements OffsetsListener<TrackedPosition> {
             OffsetTranslator offsets,
             long knownEndOffset,
             boolean stateMissing,
-            BooleanSupplier isReplaying) {
+            BooleanSupplier isReplaying,
+            BooleanSupplier isImportCompleted) {
+        this.isImportCompleted = isImportCompleted;
         this.table = table;
         this.advances = advances;
         this.offsets = offsets;
@@ -99,7 +102,8 @@ final class RecordApplier implements OffsetsListener<TrackedPosition> {
                     commit.metadata(),
                     logged.recordOffset(),
                     logged.timestampMs(),
-                    provisional);
+                    provisional,
+                    isImportCompleted.getAsBoolean());
         } else {
             event = new GroupEvent.Committed(
                     partition,

@@ -164,7 +164,14 @@ public final class ShardEngine implements ShardReader.Target, StoredState, Excha
 
     @Override
     public OffsetsListener<?> createListener(long knownEndOffset) {
-        return new RecordApplier(table, advances, offsets, knownEndOffset, stateMissing, () -> replaying);
+        return new RecordApplier(
+                table,
+                advances,
+                offsets,
+                knownEndOffset,
+                stateMissing,
+                () -> replaying,
+                reachability::isImportCompleted);
     }
 
     @Override

@@ -117,6 +117,10 @@ final class SiteReachability {
         return stallStartsMs;
     }
 
+    boolean isImportCompleted() {
+        return importCompleted;
+    }
+
     /** See {@link LogView#isFirstImportExpected}. */
     boolean isFirstImportExpected() {
         return !importCompleted && outageStartsMs.isEmpty();

@@ -193,7 +193,8 @@ final class TargetDescriber {
     }
 
     private void inspectCommit(Row row, Checkpoint current) {
-        if (inexactCommits.mayBeFurthest(row.tracked(), current)) {
+        if (inexactCommits.mayBeFurthest(row.tracked(), current)
+                || row.position().hasFlag(Position.Flag.UNEXPLAINED_REWIND)) {
             summary.setInexact(true);
         }
         if (row.tracked().state == TranslationState.ACTIVE) {

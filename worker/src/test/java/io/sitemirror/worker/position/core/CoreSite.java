@@ -256,7 +256,8 @@ final class CoreSite {
                         translated.metadata(),
                         translated.recordOffset(),
                         translated.timestampMs(),
-                        true)
+                        true,
+                        false)
                 : record;
     }
 
@@ -264,7 +265,7 @@ final class CoreSite {
     void completeTranslation(TopicPartition partition, long originOffset) {
         long offset = originOffset * log.spacing;
         brokerOffsets.put(partition, offset);
-        appendRecord(new GroupEvent.Translated(partition, offset, "", records.size(), log.timeMs, false));
+        appendRecord(new GroupEvent.Translated(partition, offset, "", records.size(), log.timeMs, false, false));
     }
 
     private void addFacts(List<GroupEvent> messages) {
@@ -319,6 +320,7 @@ final class CoreSite {
                     translation.getMetadata(),
                     records.size(),
                     log.timeMs,
+                    false,
                     false));
             applyEvent(new GroupEvent.TranslationConfirmed(partition, translation));
         } else if (plan instanceof OffsetPlan.Delete) {
@@ -343,7 +345,7 @@ final class CoreSite {
             TopicPartition partition = group.getPartition(index);
             brokerOffsets.put(partition, advance.offset);
             records.add(new GroupEvent.Translated(
-                    partition, advance.offset, advance.metadata, records.size(), log.timeMs, false));
+                    partition, advance.offset, advance.metadata, records.size(), log.timeMs, false, false));
         } else if (!FastPath.tryKeep(group, index, advance, listener)) {
             return false;
         }
