@@ -11,11 +11,17 @@ import io.sitemirror.worker.proto.GatewayAnswer;
 import io.sitemirror.worker.proto.GatewayQuery;
 import io.sitemirror.worker.proto.GroupStartQuery;
 import io.sitemirror.worker.proto.PartitionStart;
+import io.sitemirror.worker.topic.OriginTopic;
+import io.sitemirror.worker.topic.RemoteTopic;
+import io.sitemirror.worker.topic.TopicCatalog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -101,7 +107,11 @@ class GatewayStartTest extends PositionScenario {
         commitAndWait(north, 200);
         query.getTopicsBuilder(0).setName("north.orders2");
 
-        SeedingTest.addCopies(harbor, "orders2");
+        TopicCatalog catalog = harbor.catalog.get();
+        OriginTopic origin = new OriginTopic(ORIGIN, "orders2", new Uuid(3, 3), 1, Map.of());
+        Map<String, RemoteTopic> copies = new HashMap<>(catalog.remoteTopics());
+        copies.put("north.orders2", new RemoteTopic(origin, "north.orders2", origin.topicId(), 1, 1 << 20, true));
+        harbor.catalog.set(new TopicCatalog(true, catalog.exportedTopics(), copies, Map.of()));
         assertThat(fetchStart().getPendingCause()).contains("new to the group");
 
         mesh.advanceSeconds(2);
