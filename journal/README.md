@@ -73,6 +73,8 @@ Each file records one design decision: the problem, every option with its number
 - [Replicated writes per position transaction](position-round-trips.md)
 - [Keeping positions current through a broker's failure and a site's return](position-isolation.md)
 - [Checkpoint age when brokers or workers are slow](position-overload.md)
+- [Positions on one slow broker](position-slow-broker.md)
+- [Loading and importing all positions at once](position-load.md)
 - [Keeping positions fresh at the full load](position-speed.md)
 - [Checkpoint encoding](checkpoint-encoding.md)
 - [Relaying checkpoints](checkpoint-relay.md)

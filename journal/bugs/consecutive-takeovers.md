@@ -9,3 +9,6 @@ A standby that has loaded the state would shorten each takeover. It would not bo
 and can fail between the two. While a site has no worker, nothing can import.
 
 `OpenCheckpointAgeBugsTest` kills each owner as soon as it has loaded its shards.
+
+`chaos --seed 6102` reached 27 s in this way, at a load average of 72 on 12 cores. Its logs show that the full disk at East was not the cause: North's positions were as late as East's.
+Harbor had five assignments within 17 s, each of its three workers was stopped, and twice only one was left. A new owner's lookups took up to 9 s, a transaction 4.5 s, and the copies lagged by 21 s.

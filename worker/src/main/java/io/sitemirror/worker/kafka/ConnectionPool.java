@@ -119,6 +119,9 @@ public final class ConnectionPool {
         /** Zero outside a burst. */
         private int burstCount;
 
+        /** When the burst last grew, or used more than half of its connections. */
+        private long burstUseNanos;
+
         BrokerConnections(int brokerId) {
             this.brokerId = brokerId;
         }
@@ -142,12 +145,18 @@ public final class ConnectionPool {
         private void doubleCount() {
             growthTimer = null;
             burstCount = Math.min(2 * getCount(), connections.getBurstCount(brokerId));
+            burstUseNanos = scheduler.getNanoTime();
             burstTimer.cancel();
             burstTimer = scheduler.schedule(BURST_DURATION, this::endBurst);
             startRequests();
         }
 
         private void endBurst() {
+            long remainingNanos = burstUseNanos + BURST_DURATION.toNanos() - scheduler.getNanoTime();
+            if (remainingNanos > 0) {
+                burstTimer = scheduler.schedule(Duration.ofNanos(remainingNanos), this::endBurst);
+                return;
+            }
             burstCount = 0;
             burstTimer = scheduler.schedule(
                     CLOSE_DELAY,
@@ -186,6 +195,7 @@ public final class ConnectionPool {
             }
             int index = busyIndexes.nextClearBit(0);
             busyIndexes.set(index);
+            burstUseNanos = burstCount > 0 && index >= burstCount / 2 ? scheduler.getNanoTime() : burstUseNanos;
             busyCountsByKey.merge(key, 1, Integer::sum);
             sender.accept(new Lease(range.getFirstIndex() + index, () -> {
                 busyIndexes.clear(index);

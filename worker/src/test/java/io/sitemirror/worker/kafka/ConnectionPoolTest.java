@@ -42,6 +42,20 @@ class ConnectionPoolTest {
     }
 
     @Test
+    void burstLastsWhileMostOfItsConnectionsAreUsed() {
+        limitsHigh = true;
+        ConnectionPool pool = createPool(ConnectionRange.GROUP_WRITE);
+        List<ConnectionPool.Lease> leases = new ArrayList<>();
+        for (int round = 0; round < 30; round++) {
+            IntStream.range(0, 270).forEach(unused -> pool.acquireConnection(1, "shard", leases::add));
+            assertThat(leases).as("leases at the start of round %d", round).hasSize(round == 0 ? 10 : 270);
+            clock.advanceTime(Duration.ofSeconds(3));
+            leases.forEach(lease -> lease.release().run());
+            leases.clear();
+        }
+    }
+
+    @Test
     void senderThatWaitsForSpareConnectionsStartsAFullBurst() {
         limitsHigh = true;
         ConnectionPool pool = createPool(ConnectionRange.GROUP_WRITE);

@@ -50,7 +50,7 @@ public final class ProducerPool {
     private static final long MAX_STALL_NANOS = Duration.ofMillis(1_500).toNanos();
 
     /** Covers the intervals in which an overloaded broker happens to be fast. */
-    private static final long AVOIDANCE_NANOS = Duration.ofSeconds(60).toNanos();
+    private static final long AVOIDANCE_NANOS = Duration.ofMinutes(5).toNanos();
 
     /** A step that began at {@code stepNanos}, and was found stalled at {@code startNanos}. */
     private static final class Stall {

@@ -16,7 +16,7 @@
  * <p>A transactional ID is unusable while its coordinator waits for a failed broker. Each shard therefore has 256 IDs:
  * {@code __sitemirror.positions.SHARD}, and the same with {@code .alternate}, {@code .2}, {@code .3} and so on. It
  * prefers one whose partition of {@code __transaction_state} is on the brokers of its offsets partition, and changes to
- * one on other brokers after a stall. After any failure it first writes its claim again, so that it sends no marker
+ * one on other brokers after a stall, for as long as the offsets partition is slow and five minutes more. After any failure it first writes its claim again, so that it sends no marker
  * towards an unwritable partition, where that would delay the coordinator's other markers.
  *
  * <p>The transaction timeout is short, because consumers cannot fetch the offsets of an open transaction if all workers
