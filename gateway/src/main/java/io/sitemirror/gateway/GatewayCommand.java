@@ -3,6 +3,7 @@ package io.sitemirror.gateway;
 import io.sitemirror.gateway.api.ListenerRole;
 import io.sitemirror.gateway.numbering.VirtualNodes;
 import io.sitemirror.gateway.site.Deployment;
+import io.sitemirror.gateway.transport.Limits;
 import io.sitemirror.worker.config.HostPort;
 import io.sitemirror.worker.config.InvalidConfigException;
 import io.sitemirror.worker.config.MirrorConfig;
@@ -102,11 +103,12 @@ final class GatewayCommand implements Callable<Integer> {
                         .scheduleWithFixedDelay(() -> tls.reloadFiles(gateway.getProblems()), 1, 1, TimeUnit.SECONDS);
             }
             LOG.info(
-                    "Gateway of route {} started: consumers {}, producers {}, HTTP {}",
+                    "Gateway of route {} started: consumers {}, producers {}, HTTP {}; it accepts {} connections",
                     route.getName(),
                     listeners.get(0).nodes().advertisedAddress(),
                     listeners.get(1).nodes().advertisedAddress(),
-                    httpAddress);
+                    httpAddress,
+                    Limits.DEFAULT.maxConnectionCount());
             gateway.getTermination().join();
         } catch (IOException e) {
             throw new InvalidConfigException(String.valueOf(e.getMessage()));

@@ -1,5 +1,7 @@
 package io.sitemirror.gateway.transport;
 
+import com.sun.management.UnixOperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 
 /**
@@ -20,7 +22,7 @@ public record Limits(
         Duration idleTimeout) {
     /** The request size is Kafka's default for {@code socket.request.max.bytes}. Direct memory has the limit of the heap. */
     public static final Limits DEFAULT = new Limits(
-            50_000,
+            computeMaxConnectionCount(getMaxDescriptorCount()),
             4_096,
             100 << 20,
             Runtime.getRuntime().maxMemory() / 8,
@@ -32,4 +34,22 @@ public record Limits(
 
     /** Above librdkafka's default for {@code receive.message.max.bytes}. */
     static final int MAX_RESPONSE_BYTES = 128 << 20;
+
+    private static final int MAX_CONNECTION_COUNT = 50_000;
+
+    /** For the listening ports, and for the gateway's own connections, without which it could not follow a switch. */
+    private static final int RESERVED_DESCRIPTOR_COUNT = 2_048;
+
+    /** Each client connection has a second file descriptor for its broker. */
+    static int computeMaxConnectionCount(long maxDescriptorCount) {
+        long reservedCount = Math.min(RESERVED_DESCRIPTOR_COUNT, maxDescriptorCount / 2);
+        return (int) Math.min(MAX_CONNECTION_COUNT, (maxDescriptorCount - reservedCount) / 2);
+    }
+
+    private static long getMaxDescriptorCount() {
+        long count = ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+                ? system.getMaxFileDescriptorCount()
+                : -1;
+        return count > 0 ? count : Long.MAX_VALUE;
+    }
 }
