@@ -41,6 +41,28 @@ class SlowMarkerTest {
         assertThat(primaryEpochCount).isEqualTo(1);
     }
 
+    /** Old timestamps, and a peer that reads an idle copy, need the session's own epoch. */
+    @ParameterizedTest
+    @MethodSource("createSeeds")
+    void fencesAClaimedNewPartitionInTheSameEpoch(int seed) {
+        createFixture(seed);
+        delayMarkers(seed);
+        fixture.startOwner();
+        fixture.advanceMillis(30_000);
+        fixture.cluster.getCoordinator().setMarkerDelay((id, partition) -> Duration.ZERO);
+
+        for (int partition = 0; partition < PARTITION_COUNT; partition++) {
+            fixture.origin.appendRecord(
+                    partition,
+                    fixture.simulation.getCurrentTimeMillis()
+                            - Duration.ofHours(12).toMillis(),
+                    10);
+        }
+        copyRecordsFor(Duration.ofSeconds(20));
+
+        assertThat(primaryEpochCount).isEqualTo(1);
+    }
+
     @ParameterizedTest
     @MethodSource("createSeeds")
     void takesOverInOneEpoch(int seed) {

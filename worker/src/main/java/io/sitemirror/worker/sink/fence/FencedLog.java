@@ -142,11 +142,12 @@ public final class FencedLog implements AppendListener {
         producer = fence.producer();
         predecessors = fence.predecessors();
         fenceNanos = scheduler.getNanoTime();
-        ownEpochUnshared = fence.ownEpochUnshared();
         nextSequence = fence.nextSequence();
         claimed = fence.plan().claim() != null;
         sequenceShared = claimed;
         sequenceArbitrary = fence.plan().nextSequence() == FencePlan.NO_SEQUENCE && producer.equals(primary);
+        // Without producer state the epoch is unused, which is all that an EpochFence requires.
+        ownEpochUnshared = fence.ownEpochUnshared() || sequenceArbitrary;
         if (claimed) {
             fenceWriters.remove(fence.plan().markerWriter());
         }
@@ -421,7 +422,7 @@ public final class FencedLog implements AppendListener {
     /** Writes and reads a marker of {@code writer}, whose identity then writes the batches. */
     private void switchProducer(MarkerWriter writer, ProducerIdentity newPrimary) {
         GapScan gapScan = startScan(newPrimary, claimed, result -> {
-            if (!producer.equals(writer.getIdentity())) {
+            if (!producer.equals(writer.getIdentity()) || (sequenceShared && sequenceArbitrary)) {
                 producer = writer.getIdentity();
                 nextSequence = 0;
             }
