@@ -25,6 +25,12 @@ final class DemandEstimator {
     private static final double MIN_BACKLOG_SECONDS = 0.1;
     private static final double MAX_UNUSED_FRACTION = 0.05;
 
+    /**
+     * A worker whose flows wait for its lease for the rest of the time is saturated too. What it loses to long pauses and late
+     * receipts is a part of any share, so a lower one would not be used better.
+     */
+    private static final double MAX_IDLE_FRACTION = 0.3;
+
     /** For this many samples, TCP's slow start or the first fetches may keep a backlog from using its share. */
     private static final int RAMP_UP_SAMPLE_COUNT = 30;
 
@@ -72,12 +78,11 @@ final class DemandEstimator {
         }
 
         // An unused part reduces the saturated time in proportion, so that a late timer does not reset it.
-        double unusedFraction = (double) unusedBytes / Math.max(1, usedBytes + unusedBytes);
-        saturatedSeconds = Math.max(
-                0,
-                Math.min(
-                        LIMIT_REMOVAL_SECONDS,
-                        saturatedSeconds + seconds * (1 - unusedFraction / MAX_UNUSED_FRACTION)));
+        double unusedFraction = 1 - (double) usedBytes / Math.max(1, usedBytes + unusedBytes);
+        double waitingFraction = (usage.waitingNanos() - previousUsage.waitingNanos()) / 1e9 / seconds;
+        double saturation =
+                Math.max(1 - unusedFraction / MAX_UNUSED_FRACTION, 1 - (1 - waitingFraction) / MAX_IDLE_FRACTION);
+        saturatedSeconds = Math.max(0, Math.min(LIMIT_REMOVAL_SECONDS, saturatedSeconds + seconds * saturation));
         if (usage.backlogBytes() <= MIN_BACKLOG_SECONDS * Math.max(usedRate, totalRate / 20.0)) {
             unlimitedSampleCount = RAMP_UP_SAMPLE_COUNT;
         } else if (saturatedSeconds >= (unlimitedSampleCount > 0 ? MIN_SATURATION_SECONDS : LIMIT_REMOVAL_SECONDS)) {

@@ -11,12 +11,12 @@ class DemandEstimatorTest {
 
     @Test
     void doesNotLimitABacklogDuringSlowStartAfterAnOutage() {
-        Pacer.Usage idle = new Pacer.Usage(0, 0, 0);
+        Pacer.Usage idle = new Pacer.Usage(0, 0, 0, 0);
         DemandEstimator estimator = new DemandEstimator(idle, -100 * SAMPLE_NANOS);
         estimator.addSample(idle, TOTAL_RATE, 0);
 
         for (long index = 1; index <= 40; index++) {
-            Pacer.Usage usage = new Pacer.Usage(index * 10_000, index * 10_000, 100_000_000);
+            Pacer.Usage usage = new Pacer.Usage(index * 10_000, index * 10_000, 0, 100_000_000);
             long maxRate =
                     estimator.addSample(usage, TOTAL_RATE, index * SAMPLE_NANOS).maxRate();
 

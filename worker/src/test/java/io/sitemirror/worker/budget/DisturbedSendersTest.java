@@ -28,6 +28,8 @@ class DisturbedSendersTest {
         SLOW_HOST(1.06),
         /** Two senders lack credit for 40% of the time, and the others for 10%. */
         SLOW_TARGET(1.4),
+        /** One sender pauses for half of the time, 150 ms each, and its receipts are 300 ms late, for which its pacer leaves room. */
+        LATE_RECEIPTS(1.25),
         SLOW_HOST_AND_TARGET(1.4),
         /** One sender cannot exceed its equal share, so it must not get less either. */
         LIMITED_SENDER(1.05);
@@ -118,6 +120,11 @@ class DisturbedSendersTest {
             return;
         }
         boolean slowHost = index == 0 && (scenario == Scenario.SLOW_HOST || scenario == Scenario.SLOW_HOST_AND_TARGET);
+        if (scenario == Scenario.LATE_RECEIPTS && index == 0) {
+            sender.data.setQueueingDelay(0.3);
+            alternateActions(link, sender.process::pause, 150, sender.process::resume, 150);
+            return;
+        }
         alternateActions(link, sender.process::pause, 30, sender.process::resume, slowHost ? 30 : 270);
         if (scenario == Scenario.SLOW_TARGET || scenario == Scenario.SLOW_HOST_AND_TARGET) {
             alternateActions(

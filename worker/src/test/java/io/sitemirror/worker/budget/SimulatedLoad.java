@@ -30,6 +30,7 @@ final class SimulatedLoad implements PacedFlow {
     private long maxDelayNanos;
     private long producedBytes = Long.MAX_VALUE;
     private boolean stalled;
+    private double delaySeconds;
 
     SimulatedLoad(Scheduler scheduler, Pacer pacer, WireRecorder wire, Priority priority) {
         this.scheduler = scheduler;
@@ -85,6 +86,11 @@ final class SimulatedLoad implements PacedFlow {
         });
     }
 
+    /** Makes the path appear to queue the leased rate for {@code seconds}, as late receipts on a slow host do. */
+    void setQueueingDelay(double seconds) {
+        delaySeconds = seconds;
+    }
+
     long getQueuedBytes() {
         return queuedBytes;
     }
@@ -125,6 +131,6 @@ final class SimulatedLoad implements PacedFlow {
 
     @Override
     public long sampleDelayedBytes() {
-        return 0;
+        return (long) (pacer.getRate() * delaySeconds);
     }
 }

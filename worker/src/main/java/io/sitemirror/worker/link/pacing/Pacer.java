@@ -18,9 +18,10 @@ public final class Pacer {
      * The counters from which demand is estimated.
      *
      * @param unusedBytes leased bytes that expired unused
+     * @param waitingNanos the time in which a flow had bytes that the lease did not admit
      * @param backlogBytes the current backlog of all flows on the wire, plus the debt
      */
-    public record Usage(long usedBytes, long unusedBytes, long backlogBytes) {}
+    public record Usage(long usedBytes, long unusedBytes, long waitingNanos, long backlogBytes) {}
 
     private static final int MIN_WRITE_SIZE = 256;
     private static final int MIN_QUANTUM = 11 * WireSize.PACKET_SIZE;
@@ -44,6 +45,9 @@ public final class Pacer {
     private final SlidingWindowCounter recentProbeBytes;
     private Cancellable retryTimer = () -> {};
     private boolean transmitting;
+    private boolean flowWaiting;
+    private long waitingNanos;
+    private long waitingUpdateNanos;
     private long reserveRate;
 
     private long lastSampleNanos;
@@ -126,7 +130,8 @@ public final class Pacer {
         for (PacedFlow flow : flows) {
             backlogBytes += WireSize.addHeaders(flow.getBacklogBytes());
         }
-        return new Usage(allowance.getConsumedBytes(), allowance.getOverflowBytes(), backlogBytes);
+        updateWaitingTime();
+        return new Usage(allowance.getConsumedBytes(), allowance.getOverflowBytes(), waitingNanos, backlogBytes);
     }
 
     void setReserve(long bytesPerSecond) {
@@ -137,6 +142,12 @@ public final class Pacer {
     private Allowance getAllowance() {
         allowance.advanceTime(scheduler.getNanoTime());
         return allowance;
+    }
+
+    private void updateWaitingTime() {
+        long nowNanos = scheduler.getNanoTime();
+        waitingNanos += flowWaiting ? nowNanos - waitingUpdateNanos : 0;
+        waitingUpdateNanos = nowNanos;
     }
 
     private void serveFlows() {
@@ -151,6 +162,8 @@ public final class Pacer {
             while (flow != null && serveFlow(flow)) {
                 flow = selectFlow();
             }
+            updateWaitingTime();
+            flowWaiting = flow != null;
         } finally {
             transmitting = false;
         }
