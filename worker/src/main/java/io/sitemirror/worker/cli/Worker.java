@@ -325,7 +325,7 @@ final class Worker {
                         new SiteClient(shared.transport(), site, address, positions),
                         shared.config(),
                         shared.membership(),
-                        () -> checkpoints.mustBacklogsYield(/* contended= */ false)));
+                        () -> checkpoints.mustBacklogsYield(/* contended= */ true)));
     }
 
     /** Hands the shards over and stops all components. */

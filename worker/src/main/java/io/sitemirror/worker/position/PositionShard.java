@@ -255,7 +255,7 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
             progress = progress.toBuilder().clearRestartTimeMs().build();
         }
         boolean leaderChanged = reader.getReadPosition().leaderEpoch() != progress.getReadLeaderEpoch();
-        store.storeChanges(leaderChanged, () -> advanceProgress(reader), committer::skipInterval);
+        store.storeChanges(leaderChanged, saturated, () -> advanceProgress(reader), committer::skipInterval);
         if (!saturated || committer.hasTransaction()) {
             continueLookups();
         }

@@ -52,6 +52,10 @@ public final class StateStore {
     private @Nullable Snapshot pendingSnapshot;
     private StoredShardProgress durableProgress = StoredShardProgress.getDefaultInstance();
     private long snapshotNanos;
+
+    /** When a former owner's snapshot was loaded, or the minimum. */
+    private long loadNanos = Long.MIN_VALUE;
+
     private long clampedIntervalNanos = CLAMPED_INTERVAL_NANOS;
     private long clampedRevision;
     private boolean legacyRecordsDeleted;
@@ -88,8 +92,13 @@ public final class StateStore {
         partition.acquireClaim();
     }
 
-    /** Starts a snapshot if one is due or {@code progressChanged}. Runs {@code onAwaited} after a required one. */
-    public void storeChanges(boolean progressChanged, Supplier<StoredShardProgress> progress, Runnable onAwaited) {
+    /**
+     * Starts a snapshot if one is due or {@code progressChanged}. Runs {@code onAwaited} after a required one.
+     *
+     * @param saturated whether other shards wait for the thread, so that a snapshot which nothing awaits may be postponed
+     */
+    public void storeChanges(
+            boolean progressChanged, boolean saturated, Supplier<StoredShardProgress> progress, Runnable onAwaited) {
         clampedStore.storeChanges();
         if (pendingSnapshot != null) {
             if (!partition.isDurable(pendingSnapshot.stateRevision())) {
@@ -103,7 +112,7 @@ public final class StateStore {
             partition.deleteKeys(StateRecords::isLegacyKey);
             partition.sendChanges();
         }
-        if (!partition.isDurable() || !clampedStore.isLoaded() || !(progressChanged || isSnapshotDue())) {
+        if (!partition.isDurable() || !clampedStore.isLoaded() || !(progressChanged || isSnapshotDue(saturated))) {
             return;
         }
 
@@ -145,7 +154,11 @@ public final class StateStore {
         return partition.findDelay();
     }
 
-    private boolean isSnapshotDue() {
+    private boolean isSnapshotDue(boolean saturated) {
+        if (saturated && session.getNanoTime() - Math.max(snapshotNanos, loadNanos) < MAX_CLAMPED_INTERVAL_NANOS) {
+            // A takeover changes every position with its replay, its import and its first transaction.
+            return state.isStoreRequired();
+        }
         long elapsedNanos = session.getNanoTime() - snapshotNanos;
         return state.isStoreRequired()
                 || (elapsedNanos >= clampedIntervalNanos && clampedStore.getRevision() != clampedRevision)
@@ -165,6 +178,7 @@ public final class StateStore {
                     "Cannot decode " + session.getShard().getStatePartition() + ": " + e.getMessage(), e));
             return;
         }
+        loadNanos = progress.getTimeMs() == 0 ? loadNanos : session.getNanoTime();
         leaderUnchanged = StateRecords.hasLeaderEpoch(content, partition.getLeaderEpoch());
         if (StateRecords.isLegacyState(content)) {
             StateRecords.copyLegacyRecords(content, partition);
