@@ -139,6 +139,27 @@ class CommitIsolationTest extends CommitScenario {
     }
 
     @Test
+    void waitsForTheMarkerWhileAClaimIsAsSlow() {
+        SimulatedBrokers brokers = east.cluster.getBrokers();
+        brokers.setBrokerCount(40);
+        int leaderId = brokers.getLeaderId(east.coordinator.getPartition(GroupRecord.TOPIC, GROUP));
+        brokers.setWriteDelay(leaderId, Duration.ofMillis(600));
+        IntStream.range(101, 110).forEach(position -> commitAndWait(north, position));
+        brokers.setWriteDelay(leaderId, Duration.ZERO);
+        mesh.advanceSeconds(10);
+        List<String> markerIds = recordMarkerIds(east);
+
+        // The commit is fast, and only the marker is slow.
+        east.coordinator.beforeTranslation =
+                () -> mesh.simulation.execute(() -> brokers.setWriteDelay(leaderId, Duration.ofSeconds(4)));
+        north.commitPosition(GROUP, ORIGIN, 120);
+        mesh.advanceSeconds(60);
+
+        assertThat(east.fetchPosition(GROUP, ORIGIN)).isEqualTo(120);
+        assertThat(markerIds).hasSize(1);
+    }
+
+    @Test
     void takesOverWithoutATransaction() {
         List<String> markerIds = recordMarkerIds(east);
 

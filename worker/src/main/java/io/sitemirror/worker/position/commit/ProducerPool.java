@@ -182,8 +182,10 @@ public final class ProducerPool {
     /**
      * Prepares another ID for the step of {@code stalled} that began at {@code stepNanos}, and returns whether to abandon it now.
      * A claim measures one write to the offsets partition. If that is slow, so are the transaction's steps with any ID.
+     *
+     * @param decided whether the coordinator has stored the outcome, which abandoning the transaction cannot change
      */
-    boolean tryReplaceProducer(ShardProducer stalled, long stepNanos) {
+    boolean tryReplaceProducer(ShardProducer stalled, long stepNanos, boolean decided) {
         long nowNanos = session.getNanoTime();
         if (stall == null || stall.stepNanos != stepNanos) {
             Stall started = new Stall(stalled, stepNanos, nowNanos);
@@ -199,7 +201,8 @@ public final class ProducerPool {
             stalled.renewEpochWithoutClaim();
             return true;
         }
-        return elapsedNanos >= MAX_STALL_NANOS;
+        // No other transaction can begin before the claim is written, and the marker precedes that on a slow broker.
+        return elapsedNanos >= MAX_STALL_NANOS && !(decided && stall.probeNanos < 0);
     }
 
     /** Lets the next tick select an ID on other brokers. The timeout doubles until a transaction completes. */

@@ -145,7 +145,9 @@ final class TranslationTransaction {
         Long waitNanos = findCoordinatorWaitNanos();
         if (waitNanos != null
                 && context.producers().isStalled(waitNanos)
-                && context.producers().tryReplaceProducer(producer, waitNanos)) {
+                && context.producers()
+                        .tryReplaceProducer(
+                                producer, waitNanos, step instanceof Ending ending && ending.responseReceived())) {
             abandonTransaction(new TimeoutException("A transaction of " + identity.transactionalId() + " has stalled"));
         }
     }
