@@ -1,5 +1,6 @@
 package io.sitemirror.worker.preflight;
 
+import io.sitemirror.worker.topic.CopyRetention;
 import io.sitemirror.worker.topic.OriginTopic;
 import java.time.Duration;
 import java.util.List;
@@ -49,12 +50,17 @@ final class DurabilityCheck {
                 "Raise retention.ms above the longest outage plus its recovery time.");
         checkTopics(
                 TopicConfig.DELETE_RETENTION_MS_CONFIG,
-                hasNumber(TopicConfig.DELETE_RETENTION_MS_CONFIG, retentionMs -> retentionMs < MIN_RETENTION.toMillis())
-                        .and(topic -> topics.findConfig(topic, TopicConfig.CLEANUP_POLICY_CONFIG)
-                                .map(OriginTopic::isCompactionPolicy)
-                                .orElse(false)),
+                hasTombstoneRetentionBelow(MIN_RETENTION),
                 "An outage of under " + MIN_RETENTION.toHours()
                         + " hours lets compaction remove tombstones before they are copied",
+                "Raise delete.retention.ms above the longest outage plus its recovery time.");
+        checkTopics(
+                Findings.Severity.FAILURE,
+                topics.getOriginTopics(),
+                "missed tombstones",
+                hasTombstoneRetentionBelow(CopyRetention.MIN_TOMBSTONE_RETENTION),
+                "With a delete.retention.ms below " + CopyRetention.MIN_TOMBSTONE_RETENTION.toSeconds()
+                        + " s, a copy can keep a deleted key without an incident",
                 "Raise delete.retention.ms above the longest outage plus its recovery time.");
         checkTransactionLog();
         PlacementCheck.run(topics.topics(), findings);
@@ -84,6 +90,13 @@ final class DurabilityCheck {
                         .orElse(false),
                 "A replica that lacks saved records can become leader",
                 "Set unclean.leader.election.enable=false.");
+    }
+
+    private Predicate<TopicDescription> hasTombstoneRetentionBelow(Duration limit) {
+        return hasNumber(TopicConfig.DELETE_RETENTION_MS_CONFIG, retentionMs -> retentionMs < limit.toMillis())
+                .and(topic -> topics.findConfig(topic, TopicConfig.CLEANUP_POLICY_CONFIG)
+                        .map(OriginTopic::isCompactionPolicy)
+                        .orElse(false));
     }
 
     private static int getReplicaCount(TopicDescription topic) {

@@ -9,6 +9,7 @@ import io.sitemirror.worker.sink.divergence.SearchScope;
 import io.sitemirror.worker.sink.status.PartitionProblems;
 import io.sitemirror.worker.sink.tombstone.RepairBudget;
 import io.sitemirror.worker.sink.tombstone.TombstoneRepair;
+import io.sitemirror.worker.topic.CopyRetention;
 import io.sitemirror.worker.topic.RemoteTopic;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class MissedTombstoneDetector {
     /** The time at which a current partition was last caught up can be several seconds old. */
-    private static final long MIN_AGE_MS = 10_000;
+    private static final long MIN_AGE_MS = CopyRetention.MIN_TOMBSTONE_RETENTION.toMillis();
 
     private static final long REPORT_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(10);
 

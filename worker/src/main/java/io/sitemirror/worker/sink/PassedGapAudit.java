@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
  * Verifies, after a partition has passed a gap, that no peer holds lost records which the copy lacks. Each peer names the last
  * record of its lost tails and former topics, and the copy is searched for those. That relies on none of the answers at the gap.
  *
- * <p>The incident of an unanswered gap stays until such an audit. The next owner continues from that incident, or from the
- * copy's lost histories.
+ * <p>The incident of an unanswered gap stays until such an audit. A former owner may have passed a gap without
+ * one, so each owner also audits a copy that has had any.
  */
 final class PassedGapAudit implements PeerSearch.Listener {
     private static final long INTERVAL_NANOS = Duration.ofSeconds(5).toNanos();
@@ -102,8 +102,11 @@ final class PassedGapAudit implements PeerSearch.Listener {
         nextRoundNanos = nowNanos + INTERVAL_NANOS;
         if (!started) {
             started = true;
-            due |= getMap().segments().size() > 1
-                    || !queue.getKnownHistory().lostEntries().isEmpty();
+            OffsetMap map = getMap();
+            if (map.segments().size() > 1 || map.progress().originEnd().leaderEpoch() > 0) {
+                requestAudit();
+                return false;
+            }
         }
         incident = problems.findUnansweredGap();
         boolean current = queue.hasCaughtUp() && nowNanos - queue.getCaughtUpNanos() < INTERVAL_NANOS;

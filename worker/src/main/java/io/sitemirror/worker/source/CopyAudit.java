@@ -8,7 +8,10 @@ import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.worker.history.HistoryPosition;
 import io.sitemirror.worker.offsetsync.map.OffsetMap;
 import io.sitemirror.worker.offsetsync.map.OffsetRange;
+import io.sitemirror.worker.offsetsync.map.RetentionLoss;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -23,8 +26,7 @@ final class CopyAudit implements CopySearch {
     private final OffsetMap map;
     private final CopyRequest request;
     private final CopyLineage lineage;
-    private int nextIndex;
-    private CopyMatcher.@Nullable Probe repeatedProbe;
+    private final Deque<CopyMatcher.Probe> probes;
     private boolean refused;
 
     CopyAudit(CopyStates.State state, CopyRequest request) {
@@ -32,6 +34,7 @@ final class CopyAudit implements CopySearch {
         this.request = request;
         map = state.map();
         lineage = new CopyLineage(map, state.history(), request.target());
+        probes = createProbes();
     }
 
     /** Returns whether the copy has records in the gap at which the target waits. The map shows that without a broker. */
@@ -65,26 +68,39 @@ final class CopyAudit implements CopySearch {
 
     @Override
     public CopyMatcher.@Nullable Probe takeProbe() {
-        CopyMatcher.Probe probe = repeatedProbe;
-        repeatedProbe = null;
-        while (probe == null && nextIndex < map.segments().size()) {
-            int index = nextIndex++;
-            OriginPosition end = findRecordsEnd(index);
-            if (end != null
-                    && lineage.findProvenEnd(index) < end.offset()
-                    && !(isLast(index) && state.servedByOrigin())) {
-                probe = new CopyMatcher.Probe(CopyMatcher.Purpose.RECORDS, index, end);
+        return probes.poll();
+    }
+
+    /** An origin that has deleted a copy's position cannot validate it, so a lost tail can also precede a loss. */
+    private Deque<CopyMatcher.Probe> createProbes() {
+        Deque<CopyMatcher.Probe> result = new ArrayDeque<>();
+        for (int index = 0; index < map.segments().size(); index++) {
+            List<OriginPosition> ends = new ArrayList<>();
+            for (RetentionLoss loss : map.losses()) {
+                if (map.findSegmentIndex(loss.copyOffset() - 1) == index) {
+                    ends.add(loss.gap().start());
+                }
+            }
+            OriginPosition recordsEnd = isLast(index) && state.servedByOrigin() ? null : findRecordsEnd(index);
+            if (recordsEnd != null) {
+                ends.add(recordsEnd);
+            }
+            for (OriginPosition end : ends) {
+                if (end.topicId().equals(map.getSegmentEnd(index).topicId())
+                        && lineage.findProvenEnd(index) < end.offset()) {
+                    result.add(new CopyMatcher.Probe(CopyMatcher.Purpose.RECORDS, index, end));
+                }
             }
         }
-        return probe;
+        return result;
     }
 
     @Override
     public CopyMatcher.@Nullable Answer judgeFinding(CopyMatcher.Probe probe, CopyScan.Finding finding) {
         RecordFingerprint record = finding.previous();
         if (record == null && probe.purpose() == CopyMatcher.Purpose.RECORDS) {
-            repeatedProbe =
-                    new CopyMatcher.Probe(CopyMatcher.Purpose.LAST_REMAINING_RECORD, probe.index(), probe.position());
+            probes.addFirst(
+                    new CopyMatcher.Probe(CopyMatcher.Purpose.LAST_REMAINING_RECORD, probe.index(), probe.position()));
         } else if (record != null
                 && !record.isInferred()
                 && lineage.findProvenEnd(probe.index()) <= record.coordinates().offset()) {

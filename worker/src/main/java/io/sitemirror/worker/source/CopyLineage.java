@@ -175,6 +175,11 @@ final class CopyLineage {
         return id != NO_ID && target.history().chain().stream().noneMatch(entry -> entry.id() == id);
     }
 
+    /** Returns whether the origin's chain, as the target knows it, leaves the segment's last leader epoch before its end. */
+    boolean isTruncated(int index) {
+        return identifyEnd(index).historyId() != NO_ID && !isOffChain(index) && !isOnChain(index);
+    }
+
     /** Returns whether the segment's chain has another leader epoch at the offset of the origin's next record. */
     boolean hasOtherEpochAt(int index, OriginState.Successor successor) {
         int leaderEpoch = findPosition(index, successor.offset() + 1).leaderEpoch();

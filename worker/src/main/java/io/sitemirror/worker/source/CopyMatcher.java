@@ -147,7 +147,10 @@ final class CopyMatcher implements CopySearch {
         if (probe.purpose() == Purpose.LATER_RECORD) {
             OriginHeader predecessor = finding.predecessor();
             OriginPosition start = predecessor == null ? getStart(probe.index()) : predecessor.getNextPosition();
-            if (finding.next() != null && (isTopicGone() || isReplacedBefore(probe.index(), start.offset()))) {
+            if (finding.next() != null
+                    && (isTopicGone()
+                            || lineage.isLost(probe.index())
+                            || isReplacedBefore(probe.index(), start.offset()))) {
                 probes.addFirst(new Probe(Purpose.RECORDS, probe.index(), limitToHeldEpoch(probe.index(), start)));
             }
             return null;
@@ -244,7 +247,9 @@ final class CopyMatcher implements CopySearch {
             if (!target.segmentHasRecord() && getStart(index).offset() == position.offset() && !isTopicGone()) {
                 return new Probe(Purpose.RECORDS_BY_EPOCHS, index, position);
             }
-            return (isLastOfTopic(index) ? isTopicGone() && mayLackSegment(index) : isPositionLost())
+            return ((isLastOfTopic(index) && !lineage.isLost(index))
+                            ? isTopicGone() && mayLackSegment(index)
+                            : isPositionLost())
                     ? new Probe(Purpose.LATER_RECORD, index, getStart(index))
                     : null;
         }
@@ -307,7 +312,7 @@ final class CopyMatcher implements CopySearch {
         // A tail that is later than the origin's next record has its turn at a later gap.
         if (next == null
                 || (target.segmentHasRecord() && continuesPosition(probe.position(), next))
-                || (request.inquiry() != null && !isLostTail(index))
+                || (request.inquiry() != null && (!isLostTail(index) || isEndHeld(index)))
                 || (successor != null
                         && (next.equals(successor.record())
                                 || (next.coordinates().leaderEpoch() >= successor.leaderEpoch()
@@ -398,6 +403,9 @@ final class CopyMatcher implements CopySearch {
                             || originLacks(recordEnd.topicId(), recordEnd.offset())
                             || isReplacedBefore(index, recordEnd.offset()))) {
                 probes.addLast(new Probe(Purpose.ASSUMED_ANCHOR, index, probe.position()));
+            } else if (fitsEpochs && compacted && origin.verdict() == Verdict.DIVERGED && !(isLast(index) && servedByOrigin)) {
+                // The whole segment passes no record, whichever history it has. The target drops those that it still holds.
+                probes.addLast(new Probe(Purpose.TAIL_IF_LATER, index, getStart(index)));
             }
             return null;
         }
@@ -735,7 +743,8 @@ final class CopyMatcher implements CopySearch {
         }
         if ((!compacted && successor.record() != null && hole == Hole.NONE)
                 || lineage.isReplacedBy(index, successor)
-                || lineage.hasOtherEpochAt(index, successor)) {
+                || lineage.hasOtherEpochAt(index, successor)
+                || (lineage.isTruncated(index) && successor.lacksRecord(candidate))) {
             return true;
         }
         if (!successor.lacksRecord(candidate)) {

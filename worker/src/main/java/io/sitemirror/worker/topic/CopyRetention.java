@@ -54,6 +54,9 @@ public final class CopyRetention {
      */
     public static final Duration MIN_COMPACTION_LAG = Duration.ofMillis(27_317);
 
+    /** A copy's lag is known only within this time, so it can miss a tombstone with a shorter retention unnoticed. */
+    public static final Duration MIN_TOMBSTONE_RETENTION = Duration.ofSeconds(10);
+
     private final CopyInputs inputs;
     private final Map<String, String> requestedConfigs;
     private final Map<String, Long> originLimits = new HashMap<>();

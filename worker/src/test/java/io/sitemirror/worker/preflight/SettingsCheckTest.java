@@ -69,6 +69,24 @@ class SettingsCheckTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"compact, 9999, false", "compact, 10000, true", "delete, 0, true"})
+    void failsForATombstoneRetentionThatNoRepairCovers(String policy, String retentionMs, boolean passed) {
+        List<Node> replicas = List.of(Node.noNode());
+        TopicDescription topic =
+                new TopicDescription("orders", false, List.of(new TopicPartitionInfo(0, null, replicas, replicas)));
+        Config config = createConfig(Map.of("cleanup.policy", policy, "delete.retention.ms", retentionMs));
+
+        new DurabilityCheck(
+                        new SiteTopics(
+                                TestConfigs.createThreeSites(""), "harbor", List.of(topic), Map.of("orders", config)),
+                        1,
+                        findings)
+                .run();
+
+        assertThat(findings.isPassed()).isEqualTo(passed);
+    }
+
+    @ParameterizedTest
     @CsvSource({"86400000, 600000, true", "60000, 600000, false", "86400000, 7200000, false", "86400000, -1, false"})
     void failsForTimeoutsThatAllowDuplicates(String producerExpirationMs, String idleTimeoutMs, boolean passed) {
         BrokerSettings settings = new BrokerSettings(List.of(
