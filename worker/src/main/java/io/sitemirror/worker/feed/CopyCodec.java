@@ -166,12 +166,14 @@ public final class CopyCodec {
                         ? new OriginState.Successor(options.getOriginLeaderEpoch(), options.getOriginOffset(), record)
                         : null,
                 options.hasNewTopicId() ? TopicIds.fromProto(options.getNewTopicId()) : null,
-                options.getOriginServes());
+                options.getOriginServes(),
+                options.getCurrentAgeMs());
     }
 
     private static void encodeOrigin(OriginState origin, CopyOptions.Builder options) {
         options.setOriginVerdict(CopyOptions.Verdict.valueOf(origin.verdict().name()))
-                .setOriginServes(origin.serves());
+                .setOriginServes(origin.serves())
+                .setCurrentAgeMs(origin.currentAgeMs());
         if (origin.start() != null) {
             options.setOriginStart(encodePoint(origin.start()));
         }

@@ -158,6 +158,11 @@ public final class LinkFeed implements OriginFeed, AutoCloseable {
         }
 
         @Override
+        public long getConnectionChangeNanos(String otherSite) {
+            return siteConnections.getChangeNanos(otherSite);
+        }
+
+        @Override
         public void setConnectionListener(Runnable listener) {
             siteConnections.setListener(listener);
         }

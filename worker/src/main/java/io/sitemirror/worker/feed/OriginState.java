@@ -11,13 +11,15 @@ import org.jspecify.annotations.Nullable;
  * @param successor how the origin continues in a new leader epoch, or null. Only records that it has lost are then requested.
  * @param newTopicId the ID of the origin's topic, if the target's copy has not reached that topic
  * @param serves whether the origin has accepted the target's subscription on its current connection
+ * @param currentAgeMs the target was current from before its disconnected peers went dark until this long ago; 0 if unknown
  */
 public record OriginState(
         Verdict verdict,
         @Nullable OriginPosition start,
         @Nullable Successor successor,
         @Nullable Uuid newTopicId,
-        boolean serves) {
+        boolean serves,
+        long currentAgeMs) {
     /** The origin's answer to the target's position. */
     public enum Verdict {
         NONE,

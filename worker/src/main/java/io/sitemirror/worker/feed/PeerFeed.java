@@ -22,6 +22,9 @@ public interface PeerFeed {
      */
     boolean isUnreachable(String site, String otherSite);
 
+    /** Returns when the first connection to {@code site} opened or the last one closed, or else when this worker started. */
+    long getConnectionChangeNanos(String site);
+
     /** Runs {@code listener} whenever a site becomes connected. */
     void setConnectionListener(Runnable listener);
 

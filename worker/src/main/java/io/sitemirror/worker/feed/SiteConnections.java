@@ -47,6 +47,10 @@ final class SiteConnections {
         return !isConnected(name) && scheduler.getNanoTime() - changeNanos >= MAX_RECONNECTION_NANOS;
     }
 
+    long getChangeNanos(String name) {
+        return getSite(name).changeNanos();
+    }
+
     private Site getSite(String name) {
         return sites.getOrDefault(name, neverConnected);
     }

@@ -59,6 +59,7 @@ final class UpstreamSelector implements PeerSearch.Listener {
     private final Consumer<Runnable> guard;
     private final Runnable onChange;
     private final PassedGapAudit audit;
+    private final CurrentPeriods currentPeriods;
     private @Nullable PeerSearch search;
 
     /** The gap that waits for {@link #search}, or null if that is not the reason for the search. */
@@ -125,6 +126,7 @@ final class UpstreamSelector implements PeerSearch.Listener {
         this.onChange = onChange;
         audit = new PassedGapAudit(
                 context, queue, problems, settings, scopes, () -> createRequest(Verdict.NONE, null, null), guard);
+        currentPeriods = new CurrentPeriods(context.peers(), queue.getOrigin());
         nextRelayNanos = context.scheduler().getNanoTime();
         nextSearchNanos = context.scheduler().getNanoTime();
     }
@@ -165,6 +167,7 @@ final class UpstreamSelector implements PeerSearch.Listener {
 
     void runMaintenance(long nowNanos) {
         returnToConnectedOrigin();
+        currentPeriods.addSample(queue, nowNanos);
         boolean finishesTopic =
                 !settings.get().topic().exported() && !following && (search != null || queue.isSubscribedToPeer());
         tailUnchecked |= audit.runMaintenance(nowNanos, heldGap != null || longerCopySite != null || finishesTopic);
@@ -486,7 +489,12 @@ final class UpstreamSelector implements PeerSearch.Listener {
             return null;
         }
         OriginState origin = new OriginState(
-                verdict, start, successor, target.hasTopic(topicId) ? null : topicId, isServedByOrigin());
+                verdict,
+                start,
+                successor,
+                target.hasTopic(topicId) ? null : topicId,
+                isServedByOrigin(),
+                currentPeriods.findCurrentAgeMs(context.scheduler().getNanoTime()));
         return new CopyRequest(position, target, origin, target.lastRecord() == null || !queue.mayMissTombstones());
     }
 

@@ -403,8 +403,12 @@ final class CopyMatcher implements CopySearch {
                             || originLacks(recordEnd.topicId(), recordEnd.offset())
                             || isReplacedBefore(index, recordEnd.offset()))) {
                 probes.addLast(new Probe(Purpose.ASSUMED_ANCHOR, index, probe.position()));
-            } else if (fitsEpochs && compacted && origin.verdict() == Verdict.DIVERGED && !(isLast(index) && servedByOrigin)) {
-                // The whole segment passes no record, whichever history it has. The target drops those that it still holds.
+            } else if (fitsEpochs
+                    && compacted
+                    && origin.verdict() == Verdict.DIVERGED
+                    && !(isLast(index) && servedByOrigin)) {
+                // The whole segment passes no record, whichever history it has. The target drops those that it still
+                // holds.
                 probes.addLast(new Probe(Purpose.TAIL_IF_LATER, index, getStart(index)));
             }
             return null;

@@ -56,7 +56,13 @@ public final class InquiryForwarder {
         void start(OriginPartition partition, CopyRequest request) {
             PeerFeed feed = peers;
             if (feed == null || feed.isUnreachable(inquiry.peer(), inquiry.target())) {
-                onEnd(End.UNREACHABLE);
+                // A peer that has been dark since the target was current holds no record that the target lacks.
+                long currentAgeMs = request.origin().currentAgeMs();
+                boolean covered = feed != null
+                        && currentAgeMs > 0
+                        && (sinkScheduler.getNanoTime() - feed.getConnectionChangeNanos(inquiry.peer())) / 1_000_000
+                                >= currentAgeMs;
+                onEnd(covered ? End.COMPLETE : End.UNREACHABLE);
                 return;
             }
             CopySubscription started = feed.subscribe(inquiry.peer(), partition, request, this);

@@ -30,6 +30,11 @@ final class NoPeers implements PeerFeed {
     }
 
     @Override
+    public long getConnectionChangeNanos(String site) {
+        return 0;
+    }
+
+    @Override
     public void setConnectionListener(Runnable listener) {}
 
     @Override

@@ -580,7 +580,7 @@ class PeerCopyTest {
     void reportsNoUnansweredGapAtAnElectionThatCannotHaveLostRecords(int electionCount) {
         sites.harbor.setOriginConfig(CopyConfigs.CLEAN_ELECTIONS_ANNOTATION, "true");
         sites.isolate(sites.east);
-        sites.advanceMillis(5_000);
+        restartHarbor();
         IntStream.range(0, electionCount)
                 .forEach(index -> partition.getOriginLog().electLeader());
         partition.appendRecords(1);
@@ -589,6 +589,32 @@ class PeerCopyTest {
         assertHarborHas(6);
         assertThat(sites.harbor.getProblemKinds().contains(PartitionProblems.PEER_UNANSWERED))
                 .isEqualTo(electionCount == 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reportsNoUnansweredGapForAPeerThatWentDarkWhileTheCopyWasCurrent(boolean originReachesThePeerLonger) {
+        sites.advanceMillis(10_000);
+        sites.cut(sites.east, sites.harbor);
+        if (originReachesThePeerLonger) {
+            sites.advanceMillis(10_000);
+            sites.cut(sites.north, sites.harbor);
+            sites.advanceMillis(10_000);
+        }
+        sites.isolate(sites.east);
+        sites.advanceMillis(20_000);
+        for (int restartIndex = 0; restartIndex < 2; restartIndex++) {
+            sites.cut(sites.north, sites.harbor);
+            sites.advanceMillis(10_000);
+            partition.getOriginLog().electLeader();
+            partition.appendRecords(1);
+            sites.heal(sites.north, sites.harbor);
+            sites.advanceMillis(20_000);
+        }
+
+        assertHarborHas(7);
+        assertThat(sites.harbor.getProblemKinds().contains(PartitionProblems.PEER_UNANSWERED))
+                .isEqualTo(originReachesThePeerLonger);
     }
 
     @Test
@@ -855,7 +881,7 @@ class PeerCopyTest {
                         new CopyRequest(
                                         start,
                                         TargetCopy.createEmpty(true),
-                                        new OriginState(OriginState.Verdict.NONE, null, null, null, false),
+                                        new OriginState(OriginState.Verdict.NONE, null, null, null, false, 0),
                                         true)
                                 .withFollow(),
                         new CopyListener() {
