@@ -26,7 +26,9 @@ public final class EngineWarmUp {
     /** Lets the scheduler poll its connections between two rounds. */
     private static final Duration ROUND_DELAY = Duration.ofMillis(1);
 
-    private static final int ROUND_COUNT = 120;
+    /** Idle cores have compiled the code by then. Busy ones may be starting the brokers that the worker waits for. */
+    private static final long MAX_DURATION_NANOS = Duration.ofSeconds(8).toNanos();
+
     private static final int GROUP_COUNT = 30;
     private static final int POSITION_COUNT_PER_GROUP = 10;
 
@@ -53,7 +55,7 @@ public final class EngineWarmUp {
     public static void start(Scheduler scheduler, BooleanSupplier isIdle) {
         scheduler.schedule(START_DELAY, () -> {
             if (isIdle.getAsBoolean() && hasOptimizingCompiler()) {
-                new EngineWarmUp(scheduler).runRounds(ROUND_COUNT, isIdle);
+                new EngineWarmUp(scheduler).runRounds(scheduler.getNanoTime(), isIdle);
             }
         });
     }
@@ -90,7 +92,7 @@ public final class EngineWarmUp {
         return translationCount;
     }
 
-    private void runRounds(int remainingCount, BooleanSupplier isIdle) {
+    private void runRounds(long startNanos, BooleanSupplier isIdle) {
         try {
             runRound();
         } catch (IOException | RuntimeException e) {
@@ -98,10 +100,11 @@ public final class EngineWarmUp {
             return;
         }
         scheduler.schedule(ROUND_DELAY, () -> {
-            if (remainingCount > 1 && isIdle.getAsBoolean()) {
-                runRounds(remainingCount - 1, isIdle);
+            long elapsedNanos = scheduler.getNanoTime() - startNanos;
+            if (elapsedNanos < MAX_DURATION_NANOS && isIdle.getAsBoolean()) {
+                runRounds(startNanos, isIdle);
             } else {
-                LOG.info("Ran {} rounds of warm-up while waiting for the brokers", ROUND_COUNT - remainingCount + 1);
+                LOG.info("Warmed up for {} ms while waiting for the brokers", elapsedNanos / 1_000_000);
             }
         });
     }
