@@ -26,7 +26,7 @@ final class ShardWeight {
     private static final int WINDOW_SAMPLE_COUNT = 3;
 
     /** The weight falls once the relative availability has been below this fraction of it for {@link #FALL_DELAY}. */
-    private static final double FALL_THRESHOLD = 0.6;
+    private static final double FALL_THRESHOLD = 0.5;
 
     private static final Duration FALL_DELAY = Duration.ofSeconds(14);
 
