@@ -56,8 +56,28 @@ by arithmetic, 14 ms for 5%, and at most 150 ms. Without that wait, `staysWithin
 repayment and burst. That lost 1 to 8%. Receipts now come every 8 instead of 12 ms, a repayment does not end with a burst, and a constant delay is subtracted as a time instead of as bytes.
 Subtracting the recent minimum of the queue as well, as before, allowed seconds at 102%.
 
+## Real runs
+
+`bench recovery --payload random --rate 3000 --partitions 60 --groups 30 --budget 200Mbit --workers 1 --warm-up 15s --outage 30s`, alternating, on four vCPUs that a full test run also used.
+Every promise held. The backlog phase used more of the budget, but **the recovery was no shorter**; the runs are too short and too disturbed to show more.
+
+| | `5029e5a0` | `267ba922` |
+|---|---|---|
+| Use in the backlog phase, both directions | 72-77%, 74-76% | 83-84%, 80-81% |
+| Recovery / limit, s | 16.3 / 7.8, 15.9 / 7.6 | 16.0 / 7.6, 17.6 / 9.5 |
+| Worst second | 96.9%, 96.7% | 95.5%, 96.3% |
+
+**On 120 brokers, `7de20574` recovered from 180 s in 66 s, against a limit of about 42 s and the earlier 58 s.** The hosts were busier: two workers lost 47% of their CPU time. The worst second had 90%.
+The link carried 310 to 340 Mbit/s from 14 to 27 s, and then less and less.
+
+**Wrong guess: that following the peak use had ended the decline of a share.** Those two workers, and one of Harbor's, again fell to a smooth 2 to 40 Mbit/s while they waited for the link.
+The likely cause is that long pauses and the room for late receipts leave over 5% of any lease unused, which counted as a lower demand. A worker whose flows wait for the lease for 70% of the time now counts as saturated too.
+With one sender that pauses for half of the time, 150 ms each, and whose receipts are 300 ms late, the simulated ratio falls from 1.27-1.48 to 1.22-1.23. The simulation does not show a decline as deep as the real one,
+so this explanation is not confirmed.
+
 ## What remains
 
+- **Harbor's CPU time.** In that run, 3 to 4 threads of each surviving worker waited for a core, and collections took 0.4 to 0.55 cores. Senders to the slower one waited for credit for up to 57% of the time.
 - **A foreign queue that stands for over a second and then empties at once** adds its content to that second, behind the queue: 101 to 108% for 30 to 100 ms before these changes, and 102 to 109% with an
   intermediate version. A sender cannot tell it from a longer route. What the workers send stays within the budget.
 - **Jumbo frames.** Bytes are charged for an MTU of 1,500, which a proxy may hide. With the cluster's MTU of 60,000, a full lease in both directions is about 93% of the budget.
