@@ -249,9 +249,8 @@ final class PositionsServer implements Requests.Handler {
                 .flatMap(shard -> shard.engine.getGroupNames().stream())
                 .filter(page::contains)
                 .toList();
-        Predicate<String> selector = matcher.selectGroups(request.getGroupPattern(), names);
-        int requiredPageCount = page.findRequiredCount(
-                () -> names.get().stream().filter(selector).count());
+        GroupPage.Selection selection = page.selectGroups(request.getGroupPattern(), matcher, names);
+        int requiredPageCount = selection.requiredCount();
         PositionsResponse.Builder response = PositionsResponse.newBuilder()
                 .addAllRequiredPageCounts(requiredPageCount == 0 ? List.of() : List.of(requiredPageCount));
         return describeShards(
@@ -259,7 +258,9 @@ final class PositionsServer implements Requests.Handler {
                 new ShardEngine.GroupQuery(
                         peerSite,
                         request,
-                        group -> requiredPageCount == 0 && page.contains(group) && selector.test(group),
+                        group -> requiredPageCount == 0
+                                && page.contains(group)
+                                && selection.selector().test(group),
                         catalog.get()),
                 response,
                 context.scheduler().getNanoTime() + FORWARD_TIMEOUT.toNanos());

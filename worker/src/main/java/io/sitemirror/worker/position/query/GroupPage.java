@@ -1,7 +1,10 @@
 package io.sitemirror.worker.position.query;
 
 import io.sitemirror.worker.proto.PositionsRequest;
+import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * The part of all groups that one request of a {@link PagedQuery} selects. A worker describes a page on the thread that
@@ -23,6 +26,32 @@ public record GroupPage(int index, int count) {
     /** The shard of a group depends on the same hash code, so the page takes other bits of it. */
     public boolean contains(String group) {
         return count <= 1 || ((group.hashCode() * 0x9E3779B9) >>> Byte.SIZE) % count == index;
+    }
+
+    /** The groups of this page that {@code selector} accepts are described, unless {@code requiredCount} is above 0. */
+    public record Selection(Predicate<String> selector, int requiredCount) {}
+
+    /**
+     * Matches {@code pattern} with {@code names}, which are those of this page. If a sample shows that far too many match, the
+     * others are left to the smaller pages, because matching them all would delay the positions for seconds.
+     */
+    public Selection selectGroups(String pattern, GroupMatcher matcher, Supplier<List<String>> names) {
+        List<String> allNames = count <= 0 ? List.of() : names.get();
+        if (allNames.size() > 2 * MAX_GROUP_COUNT
+                && GroupMatcher.parseGroupIds(pattern).isEmpty()) {
+            List<String> sample = allNames.subList(0, MAX_GROUP_COUNT);
+            long sampleCount = sample.stream()
+                    .filter(matcher.selectGroups(pattern, () -> sample))
+                    .count();
+            long estimatedCount = sampleCount * allNames.size() / sample.size();
+            if (estimatedCount > 2 * MAX_GROUP_COUNT) {
+                return new Selection(name -> false, findRequiredCount(() -> estimatedCount));
+            }
+        }
+        Predicate<String> selector = matcher.selectGroups(pattern, count <= 0 ? names : () -> allNames);
+        return new Selection(
+                selector,
+                findRequiredCount(() -> allNames.stream().filter(selector).count()));
     }
 
     /** Returns the page count that is needed if a worker has {@code selectedGroups} in this page, or 0 if this one suffices. */

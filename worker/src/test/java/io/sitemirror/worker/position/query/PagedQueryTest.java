@@ -8,6 +8,8 @@ import io.sitemirror.worker.proto.GroupSummary;
 import io.sitemirror.worker.proto.PositionsRequest;
 import io.sitemirror.worker.proto.PositionsResponse;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -18,6 +20,27 @@ import org.junit.jupiter.params.provider.ValueSource;
 class PagedQueryTest {
     private static final List<String> GROUPS =
             IntStream.range(0, 100).mapToObj(index -> "group-" + index).toList();
+
+    @Test
+    void firstRequestMatchesOnlyASampleOfManySelectedGroups() {
+        List<String> names = new AbstractList<>() {
+            @Override
+            public String get(int index) {
+                assertThat(index).as("index of a matched name").isLessThan(GroupPage.MAX_GROUP_COUNT);
+                return "group-" + index;
+            }
+
+            @Override
+            public int size() {
+                return 100_000;
+            }
+        };
+
+        GroupPage.Selection selection =
+                new GroupPage(0, 1).selectGroups("group-.*", new GroupMatcher(Duration.ofDays(1)), () -> names);
+
+        assertThat(selection.requiredCount()).isEqualTo(34);
+    }
 
     @Test
     void groupsOfAWorkerThatIgnoresPagesAreReportedOnce() throws Exception {
