@@ -60,6 +60,21 @@ The short runs are divided by the event loops' time, because the JIT compiler ha
 `PartitionReader.isLookupDone` was not measured by itself. The first guess, that split reads or flushes were to blame, was wrong: under load a response arrives in one read.
 An earlier version of the benchmark had 25,300 to 30,400 fetches for the former code on an AMD EPYC, with one event loop and 7 vCPUs, so the machine matters more than these changes.
 
+## Large fetches of a copy
+
+At `9b7b9321`, two full rounds of `bench gateway` on three shared vCPUs had 21,200 and 23,200 small fetches per CPU second from a copy, 708 and 860 MB from a copy, and 721 and 1,333 MB from an origin. A profiler ran during the first.
+System calls took 65% of the event loops' time. `BatchMapper` took an estimated quarter of a copy's large fetches, and copying a response into its frame a tenth.
+
+`40fe307d` looks up the incarnation only at the ends of a run of records, and reads a large response directly into its frame unless the connection has TLS. **Its gain is not established.** Two gateways served the same 400 MB alternately,
+at a load average of 80, and two equal builds differed by up to 40% in that setup:
+
+| MB per CPU second, after two rounds of warm-up | Before | After |
+|---|---|---|
+| The first read after a switch | 539, 450, 500, 476, 466 | 464, 623, 477, 592, 780 |
+| A second read, with cached ranges | 606, 938, 560, 711, 894 | 468, 471, 815, 314, 644 |
+
+Repeat that on idle cores, for each change by itself. If the second row holds, the direct read is a loss.
+
 ## Bixby
 
 Its 20,000 groups read 200,000 partitions. Ten partitions are on about nine of 40 brokers, so a connection has about one, and there are about 200,000 connections.
@@ -73,4 +88,3 @@ A `fetch.min.bytes` that is never reached leaves 2 fetches/s per connection, or 
 - io_uring, which would batch the system calls, but not the TCP processing that is most of their time.
 - A transport without Netty's pipeline and pool. Even without any cost of its own, it would stay below 38,000.
 - Offset maps as a source of ranges, which would spare the first decompression of a copy's batch.
-- Reading a large response directly into its frame. It is copied once.

@@ -98,6 +98,10 @@ so a KafkaJS group with several members and an idle broker would miss the target
 The recreation's repeats are two thirds of the new topic, which is more than a commit interval and the checkpoint age allow at this test's steady rate.
 Once, `switch` took 17 s to return, because its write to a third site timed out; the clients had moved, and the cause is not traced.
 
+Ten of the scenarios ran again with all nine clients at the code of `95d49cd8`, on 3 vCPUs of a machine that also ran the full build, and no group skipped a record: the kill and failback, both automatic switches, the silent site,
+the two gateways, the backlog, the recreation, both lost tails and the restore. Pauses were up to 7.1 s after `switch` (once 18.5 s for Sarama in the backlog), and 11.2 to 17.9 s with the automatic switch.
+After one gateway's end, all clients paused for 26.6 s, presumably with the producer; that is still not traced. The recreation repeated up to 673 records.
+
 ### A thousand Java members
 
 | Run, on 4 vCPUs with the three sites | Result |
@@ -108,6 +112,8 @@ Once, `switch` took 17 s to return, because its write to a third site timed out;
 
 The gateway presumably caused that spinning: its heartbeat interval for a revocation was 200 ms, a member keeps that for its join, and it spins while a heartbeat is pending for longer than its interval. The interval is now 2.1 s.
 Joining singly among the other 752 members took 2 to 6 s each, and never finished in time.
+
+On 40 brokers per site, 1,000 members exhausted a gateway's 20,000 file descriptors when North died, so that it could not read its route. The connection limit now follows from the descriptor limit; that run was not repeated.
 
 Each of 21 mutations of the fixes, applied seven at a time, failed its own unit test.
 
