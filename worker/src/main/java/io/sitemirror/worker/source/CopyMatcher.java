@@ -355,11 +355,10 @@ final class CopyMatcher implements CopySearch {
         if (isFirstOfTopic(index)) {
             start = new OriginPosition(start.topicId(), OriginPosition.UNKNOWN_EPOCH, 0);
         }
-        // A restored origin can give new records a former ID, and has not validated such a position.
-        boolean unvalidated = origin.verdict() == Verdict.NONE && !target.segmentHasRecord() && !isFirstOfTopic(index);
         long passedEnd = lineage.findPassedEnd(index);
-        if (unvalidated && passedEnd <= position.offset()) {
-            return new Probe(Purpose.RECORDS, index, start);
+        if (!isFirstOfTopic(index) && !(target.segmentHasRecord() && origin.verdict() == Verdict.ACCEPTED)) {
+            // A restored origin can give new records a former ID, so only its validation of the position counts.
+            passedEnd = origin.verdict() == Verdict.ACCEPTED ? Math.min(passedEnd, position.offset()) : UNKNOWN_OFFSET;
         }
         return createProbe(
                 Purpose.RECORDS, index, passedEnd > start.offset() ? lineage.findPosition(index, passedEnd) : start);

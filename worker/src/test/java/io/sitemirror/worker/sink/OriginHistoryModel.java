@@ -210,6 +210,12 @@ final class OriginHistoryModel {
         return new FormerLeader(getOriginLog().copyReplica(), List.copyOf(history), Map.copyOf(stableOffsets));
     }
 
+    /** Restores the log from an earlier backup than its history IDs. */
+    void restoreOnlyLog(long endOffset, int leaderEpoch) {
+        getOriginLog().restoreSnapshot(endOffset, leaderEpoch);
+        endHistoryAt(endOffset);
+    }
+
     void loseTailWithoutNewEpoch(long endOffset) {
         getOriginLog().restoreSnapshot(endOffset);
         endHistoryAt(endOffset);

@@ -818,6 +818,30 @@ class PeerCopyTest {
         }
     }
 
+    @Test
+    void skipsNoRecordOfARestoredOriginThatHasInheritedAHistoryId() {
+        for (int recordCount : new int[] {10, 5}) {
+            partition.getOriginLog().electLeader();
+            partition.appendRecords(recordCount);
+            sites.advanceMillis(2_000);
+            partition.appendRecords(1);
+            sites.advanceMillis(2_000);
+        }
+        lagHarbor(() -> {
+            sites.north.restartWorker(0, () -> {
+                partition.loseTail(16, true);
+                partition.restoreOnlyLog(5, 1);
+                partition.appendRecords(20);
+            });
+            sites.north.assignShards(0);
+            sites.advanceMillis(15_000);
+        });
+
+        loseNorth(20_000);
+
+        assertHarborHas(42);
+    }
+
     /** Harbor has no peer at the gap, so it has no incident from which an audit could start. */
     @Test
     void reportsALostTailThatItHasPassedOnceUntilAnAcknowledgement() {
