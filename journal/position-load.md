@@ -30,7 +30,8 @@ All processes shared six vCPUs of a busy machine, so CPU time is the more reliab
 | 1. `EngineWarmUp` runs during those seconds | 8.2 / 7.1 | |
 | 2. With a cheaper general path, and no audit during the import | **6.1 / 5.4** | **4.6 / 4.0** |
 
-**1.** Three engines exchange, store, reload and translate synthetic positions in memory. That begins if a worker has no assignment after 3 s, and ends with the assignment or after 120 rounds, which take 15 s.
+**1.** Three engines exchange, store, reload and translate synthetic positions in memory. That begins if a worker has no assignment after 3 s, and ends with the assignment or after 8 s.
+The rows above had 120 to 150 rounds, or 15 s. Those took 37 CPU seconds per worker in a testbed on three cores, whose brokers then needed 150 s to start. On separate machines, the compiler had finished after 6 s.
 A worker that starts after its brokers gets no warm-up. The translator's code stays cold.
 
 **2.** These were measured together; the shares are those of the profile before and after.
@@ -43,6 +44,28 @@ A worker that starts after its brokers gets no warm-up. The translator's code st
 | Arrays instead of lists in comparisons, and loops instead of streams in five methods | `Checkpoint.merge` 3.5% to 0.9%; the rest is spread |
 
 A position now costs 57 µs in a running JVM. The profile is flat: importing 19%, restoring 13%, the replay 11%, converting 11%, planning 10%, exporting 9%, confirming 8%, storing 6%.
+
+**3.** On a saturated thread, a snapshot that nothing awaits follows the load or the last snapshot by 5 s. Snapshots took 17% of the thread in a takeover with clamped positions. This benchmark has none, and shows no gain beyond its spread:
+7.7 and 5.8 s against 9.3 and 6.7 s of CPU time in a new JVM, and 4.7 and 5.1 s against 4.6 and 5.4 s in a running one, partly beside a build and without moved groups.
+
+| Alternating, each after 20 idle seconds | Time, s | Position thread, s |
+|---|---|---|
+| Before | 12.7, 8.9, 15.3 | 10.4, 7.2, 11.5 |
+| With 1 to 3, and 8 s of warm-up | 7.3, 6.0, 6.8 | 6.0, 5.0, 5.7 |
+
+## Separate machines
+
+One run on 120 brokers had changes 1 and 2, a cut of 180 s, and more positions than Bixby has: those of a stopped load, of 1,000 gateway clients, and speculative seeds. **The maximum age after North's return was 45 s.**
+The workers had their assignment 10 s before the last broker listened. From that broker on:
+
+| Worker | Shards over 10 s behind | Cause |
+|---|---|---|
+| A normal one | 5 of 17 after 4 s, and none reported from 9 s | |
+| A normal one | 6 of 16 after 7 s, 2 after 12 s, and one until 36 s | Transactions of two shards were [abandoned as stalled](position-slow-broker.md), and none ran for seconds. Which broker delayed them is not known. |
+| One that lost 31 to 47% of its CPU | 17 of 17 after 15 s, 9 after 26 s, and 2 after 36 s | A saturated thread; it kept its shards |
+
+The position thread was still the limit: it ran for 65 to 84% of the time, beside garbage collection. Queries of all groups took a ninth of it, so the audit now waits for as long as positions are behind, instead of 8 s.
+**P5 after a site's return is therefore not established**, and needs more than one core for positions on such machines.
 
 ## Not built
 

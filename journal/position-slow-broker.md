@@ -33,6 +33,11 @@ The table has the maximum ages in 150 s, in seconds, for seeds 1 to 3.
 
 3\. A burst lasts while half of its connections are used. It ended after 20 s, and took 0.5 s to grow again. `ConnectionPoolTest` shows that; the simulation has no pool.
 
+4\. A transaction whose `EndTxn` is acknowledged is not abandoned while the claim that probes its partition is outstanding. In `CommitIsolationTest`, a marker of 4 s then needs no second transaction.
+
+Changes 3 and 4 were not timed. One run on 120 brokers with 1 and 2, a cut of 180 s and a quarter of the machines losing over 25% of their CPU had ages of up to 10.0 s in the backlog, and workers reported 12 and 14 s at its end.
+No change was tried on a real broker that was slowed on purpose.
+
 Change 2 raises the limits from which a broker gets bursts from 2,200 to 4,800 connections.
 
 ## What remains
