@@ -203,14 +203,13 @@ Heap is the core's own, including the group's share; the shell adds its objects.
 
 | Case | Class | Why it is open |
 |---|---|---|
-| A running consumer commits between a deletion of its unread records and the next sample of the log start | Skip | See [position-gaps.md](position-gaps.md#raised-starts) |
+| A consumer that lags by less than a minute commits between a deletion of its unread records and the next sample of the log start | Skip | See [its bug](bugs/raised-start-passes-records.md) |
 | With one replica, a tail is lost between two samples, and a consumer commits in it | Skip | See below |
 | A topic is deleted, and an unread rewind in it is compacted | Lost rewind | The only safe reaction rewinds every group of the topic to its start. A compaction lag prevents it. |
 | Kafka's tools delete a group at a site where it has never run | Lost reset | Counting it would let a cleanup of empty groups remove the offsets of a standby site. `delete-group` exists. |
 | A checkpoint without an ID reaches a restored origin that does not know the lost history | Skip, until the copy finds the divergence | Refusing all such checkpoints would stop the positions during a rolling upgrade |
-| A first translation into a copy that is being recreated | Past the log end for 0.7 s | `TxnOffsetCommit` names the topic ID only with transaction protocol 2 |
+| A first translation into a copy that is being recreated | Past the end of an empty log until the catalog shows it | `TxnOffsetCommit` names the topic ID only with transaction protocol 2 |
 | 16 recreations; reused coordinates with a deletion; a rewind into a compaction gap; late or first `assign()` commits; two first starts | Repeats | Not attempted |
-| A site without any stored state withholds its exports until its first import | The age is too low for those seconds | Holding the age back would make new sites wait for each other |
 
 **One replica.** Take a log whose epoch 0 ends at 100 and that has 200 records, and a commit of offset 150 with epoch 0. In one history the broker
 restarted cleanly, and a client that keeps its first epoch read up to 150. In the other, 50 records were written after the last sample, read, and lost

@@ -52,7 +52,8 @@ That tree can be built again with `git revert -X theirs`. Later commits do not c
 
 `upgrade-test` now rewinds, splits and deletes a group at each site directly before each worker stops. Its first run, at 8ccaab1e, failed once: a group that was deleted 1.4 s after its first commit, and about 30 ms before
 the new worker was killed, got offset 0 in some partitions at all three sites. Only workers of 023d4171 ran after that. The cause is unknown. 300 such deletions on real brokers and 6,000 simulated ones did not
-repeat it. The test now prints the group's positions when it fails.
+repeat it. The test now prints the group's positions when it fails. A later guess was a stored state in which only some first commits are converted. Scripted histories of that, with workers of only 023d4171 or only this
+release, kept the offsets. A state that this release has written was not given to 023d4171 in them.
 
 Two later runs held every exercised promise: seed 1 at 43e30e05 (oldest checkpoint 7.6 s), and seed 2 with the code of 5334c212 (4.7 s).
 

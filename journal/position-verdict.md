@@ -86,6 +86,12 @@ The last change lowered the source's workers from 0.36 to 0.26 cores, and gained
 more than a third of a core, so the next step is two or three pages in flight. That needs a check that a busy worker still answers within the
 4 s after which its site counts as unreachable. Only the first page now waits for a dark site; each of them had, for 4 s.
 
+With four pages in flight, `8815bbae` took **36.6 s, with checkpoints up to 2.9 s old**, in one run with all ten JVMs and the command on three cores that were 94% busy. The first query, of 10,000 groups, took 12.4 s, with 3.1 s.
+A second run, under a profiler, refused `group-.*` as an invalid pattern: to count its pages, the first request matched all 100,000 names of a worker in one task, which exceeded the matcher's 2 s. That count now comes from a sample of
+4,000 names. The change's gain in time is not measured.
+
+The reproduction's probes read commit metadata, so it needs `groups.copy-metadata: ['.*']`. Without that it reports an age that only rises.
+
 ## Open
 
 - A source of 023d4171 sends no transaction times, so its jobs are not recognized.

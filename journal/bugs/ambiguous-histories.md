@@ -31,3 +31,9 @@ The harmless twins are reported too. A rewind that a consumer without any local 
 
 Removing the simulation's exemption for backward commits showed one more such history: a member starts without an offset, a translation fills it in, and the member's first commit is below that.
 Taking it for an advance would skip the records between the two sites' starts, so it stays a rewind and is reported.
+
+## `position_rewound` after the benchmark's moves
+
+All four runs on 40 brokers per site reported it for about ten seconds after the failover, and again after the failback, for groups that nobody had reset. The load's lightweight groups commit without members and without a leader epoch.
+Their first commit at a new site therefore equals an operator's reset, and lowers the other sites if the group has started on an old or clamped translation. This follows from the load's code and the logs' times; no single position was traced.
+The report is accurate, and the result is repeats. It is the second row above.

@@ -89,6 +89,12 @@ public class PositionSimulationTest {
         assertThat(new PositionSimulation(402_775).runEpisodes().violations).isEmpty();
     }
 
+    /** After concurrent rewinds the source has two current checkpoints, and another site has passed one. */
+    @Test
+    void reportNamesTheTranslatedCheckpointOfASite() {
+        assertThat(new PositionSimulation(515_415).runEpisodes().violations).isEmpty();
+    }
+
     /** A copy reads the sync of a restored origin's records before the entry of their history ID. */
     @Test
     void unknownHistoryOfACopyPassesNoReplacedRecord() {

@@ -318,10 +318,19 @@ final class GroupReading {
         Checkpoint current = checkpoints.size() > 1 ? findPlannedCheckpoint(tracked, position) : null;
         if (current == null) {
             current = checkpoints.stream()
-                    .min(Comparator.comparing(checkpoint -> !selection.winners().contains(checkpoint.version())))
+                    .min(Comparator.comparing((Checkpoint checkpoint) ->
+                                    !selection.winners().contains(checkpoint.version()))
+                            .thenComparing(checkpoint -> isPassedInLineage(position, checkpoint)))
                     .orElse(null);
         }
         return new Row(tracked, position, selection, current);
+    }
+
+    private static boolean isPassedInLineage(Position position, Checkpoint checkpoint) {
+        return position.checkpoints.stream()
+                .anyMatch(other -> other.getLineage().equals(checkpoint.getLineage())
+                        && other.progress().position().offset()
+                                > checkpoint.progress().position().offset());
     }
 
     private @Nullable Checkpoint findPlannedCheckpoint(TrackedPosition tracked, Position position) {
