@@ -67,14 +67,14 @@ class RefusedConnectionIT {
                                 .all())
                         .succeedsWithin(Duration.ofSeconds(30));
             }
-            waitUntil(() -> assertThat(acquireAllConnections(eventLoop)).hasSize(128));
+            waitUntil(() -> assertThat(acquireAllConnections(eventLoop)).hasSize(384));
         }
     }
 
     private static List<Integer> acquireAllConnections(KafkaEventLoop eventLoop) {
         List<Integer> indexes = new ArrayList<>();
         ConnectionPool pool = new ConnectionPool(ConnectionRange.GROUP_WRITE, eventLoop);
-        Runnable burst = () -> IntStream.range(0, 200)
+        Runnable burst = () -> IntStream.range(0, 600)
                 .forEach(key -> pool.acquireConnection(0, key, lease -> indexes.add(lease.connectionIndex())));
         CompletableFuture.runAsync(burst, eventLoop).join();
         return indexes;
