@@ -19,6 +19,7 @@ Each file records one design decision: the problem, every option with its number
 - [The transactions of a takeover](takeover-transactions.md)
 - [Takeover cost in a backlog](takeover-cost.md)
 - [Copying while a fence transaction is incomplete](incomplete-transactions.md)
+- [A worker's own late markers](slow-markers.md)
 - [Expired transactional IDs, and other settings that a worker has not read](expired-transactional-ids.md)
 - [Producer-state expiry](producer-state-expiry.md)
 - [Foreign records and markers in a copy](foreign-records.md)
@@ -108,10 +109,12 @@ Each file records one design decision: the problem, every option with its number
 
 - [Membership and eviction](membership-and-eviction.md)
 - [Gradual handover to a new worker](gradual-handover.md)
+- [Shards follow a worker's CPU](slow-workers.md)
 - [Workers of one site with different files](worker-standby.md)
 - [One metadata service](metadata-service.md)
 - [Threads and broker access](threads-and-broker-access.md)
 - [The cost of requests](request-cost.md)
+- [How a worker's cost grows](cost-growth.md)
 - [Renewed broker credentials and wrong protocols](broker-credentials.md)
 - [Unexpected exceptions](fault-handler.md)
 - [Garbage collection and heap size](garbage-collection.md)

@@ -39,6 +39,9 @@ The five changes were measured only together. Each variant of `SinkSimulationTes
 
 Its first version failed seed 4693: a marker that was 10 s late outlasted a simulated power loss of 6 s, after which the coordinator issued a lower epoch. A real outage ends that queue, so markers are now at most 5.5 s late there.
 
+A run on 120 brokers then had none of those five reasons, but 20 epochs of a sixth. A peer's read of an idle copy had begun to need the session's own marker, which a claim
+without producer state refused. Such an epoch is unused, so the partition is now fenced with it. Without that change, 9 of 20 seeds of its test fail. It has not run on a cluster.
+
 ## Not built
 
 | Option | Reason |
