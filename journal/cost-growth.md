@@ -32,7 +32,7 @@ Each row is one sample of 15 s, and the mean of North's workers. CPU is in thous
 | The same * | 10 / 1 | 3,000 / 600 / 20 | 254 → 199, 274 → 142, 243 → 91 | | 474 → 438, 485 → 482, 476 → 440 | | 691 → 388, 639 → 544, 835 → 1,039 |
 
 The backoff's CPU includes the compiler. Other work on the machine grew during its last pair: a fourth run without it had 1,159 ms. The run with 2,000 partitions had not finished loading its positions.
-With 16 workers at both sites, the 32 JVMs saturated the cores and copied only half of the load, in two attempts. Both were during or after the start, so they give no cost.
+With 16 workers at both sites, the 32 JVMs saturated the cores in two attempts, and copied only a half to three quarters of the load, so there is no figure.
 
 The other two changes have their own gains in [slow-workers.md](slow-workers.md) and [slow-markers.md](slow-markers.md). A new topic [no longer visits every group](position-seeding.md).
 

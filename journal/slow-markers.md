@@ -35,7 +35,7 @@ The runs at Bixby's own load had 15 of the first kind.
 | The same for a takeover | 14 | 0 |
 | A former session's late claims | 20 | 0 |
 
-The five changes were measured only together. Each variant of `SinkSimulationTest` passes seeds 0 to 11,999, including a new one with late markers and former owners.
+The five changes were measured only together. Each variant of `SinkSimulationTest` passes seeds 0 to 4,999, including a new one with late markers and former owners.
 
 Its first version failed seed 4693: a marker that was 10 s late outlasted a simulated power loss of 6 s, after which the coordinator issued a lower epoch. A real outage ends that queue, so markers are now at most 5.5 s late there.
 
