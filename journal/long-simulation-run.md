@@ -114,3 +114,15 @@ The seeds that were run on `91d0dc26` have other histories there, so only script
 
 With `84a5030c`, 14 of the 23 failing seeds that have an expiry pass. Only seeds 0 to 19,999 were run again in full: none has a skip, a lost rewind or a false success.
 21 of them violate other oracles, and each of those also fails without the fix.
+
+## Positions at `84abb2a7`
+
+The target of 100,000 seeds is missed: three busy cores ran between 2,000 and 3,000 seeds from 500,000 to 529,999, and under 1,000 history seeds of four episodes from 610,000. An idle core runs about 10 per second.
+The profile is flat: idle ticks take half of the time, and no method over 4%.
+
+| Seeds | Result |
+|---|---|
+| History 610788 | **A skip and a false success after a restore, a raised start and a lost tail. Open, and not traced.** |
+| History 610247; 515415 | [Fixed](bugs/late-translation-holds-position.md) afterwards |
+| 508169, 508578, 516276, 508607 | Repeats, or a late position. Not traced. |
+| 0 to 599, with and without the fast path | No violation in either. The final offsets differ in 60 seeds, presumably because requests draw from the scenario's random numbers, so equality is not shown for those. |

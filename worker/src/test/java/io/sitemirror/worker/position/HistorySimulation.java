@@ -57,6 +57,10 @@ final class HistorySimulation {
     }
 
     OracleResults runEpisodes() {
+        return runEpisodes(EPISODE_COUNT);
+    }
+
+    OracleResults runEpisodes(int episodeCount) {
         origin.addPartition(TOPIC);
         if (random.nextBoolean()) {
             origin.addPartition(TOPIC);
@@ -66,7 +70,7 @@ final class HistorySimulation {
         group.startConsumer(activeSite);
         advanceSeconds(8);
         double probability = mesh.drawElement(List.of(0.0, 0.1, 0.3));
-        while (results.episodes.size() < EPISODE_COUNT) {
+        while (results.episodes.size() < episodeCount) {
             faultProbability = probability;
             Episode episode = mesh.drawElement(EPISODES);
             results.episodes.add(episode);

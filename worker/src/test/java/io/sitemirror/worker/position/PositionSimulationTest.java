@@ -95,6 +95,12 @@ public class PositionSimulationTest {
         assertThat(new PositionSimulation(515_415).runEpisodes().violations).isEmpty();
     }
 
+    /** The origin is recreated before a commit's conversion, and a deleted trial has the furthest checkpoint. */
+    @Test
+    void lastCommitInARecreatedTopicTakesNoGapOfADeletedTrial() {
+        assertThat(new HistorySimulation(610_247).runEpisodes(4).violations).isEmpty();
+    }
+
     /** A copy reads the sync of a restored origin's records before the entry of their history ID. */
     @Test
     void unknownHistoryOfACopyPassesNoReplacedRecord() {

@@ -79,7 +79,7 @@ public final class ConversionPlanner {
 
     /** Converts the last commit in the deleted topic {@code formerId}, which is {@link Uuid#ZERO_UUID} if it is unknown. */
     private @Nullable GroupEvent convertRemovedCommit(PendingCommit commit, Uuid formerId, Uuid topicId) {
-        List<OriginGap> gaps = listPreviousCheckpoints().stream()
+        List<OriginGap> gaps = listContinuedCheckpoints().stream()
                 .map(Checkpoint::progress)
                 .max(Comparator.comparingLong(progress -> progress.position().offset()))
                 .map(Progress::gaps)
