@@ -1,11 +1,15 @@
 package io.sitemirror.testbed.failover;
 
+import static io.sitemirror.testbed.failover.JavaPrograms.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.sitemirror.testbed.launcher.Testbed;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 
@@ -50,5 +54,13 @@ abstract class NorthTopicFixture {
                     .anyMatch(problem -> problem.path("kind").asText().equals(kind)
                             && problem.path("subject").asText().contains(subject));
         }
+    }
+
+    final void resetOffsets(String site, Instant time, int expectedExitCode, String... options) throws Exception {
+        List<String> arguments =
+                new ArrayList<>(List.of("reset-offsets", "--execute", "--site", site, "--group", group.id()));
+        arguments.addAll(List.of("--topic", topic.getPartition(site).topic(), "--to-datetime", time.toString()));
+        arguments.addAll(List.of(options));
+        runCommand(testbed, expectedExitCode, arguments.toArray(String[]::new));
     }
 }

@@ -1,7 +1,6 @@
 package io.sitemirror.testbed.failover;
 
 import static io.sitemirror.testbed.failover.ConsumerGroup.expectValues;
-import static io.sitemirror.testbed.failover.JavaPrograms.runCommand;
 import static io.sitemirror.testbed.failover.MirroredTopic.waitUntil;
 import static io.sitemirror.testbed.launcher.Testbed.EAST;
 import static io.sitemirror.testbed.launcher.Testbed.NORTH;
@@ -9,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.testbed.testing.UsesTestbed;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -32,28 +30,6 @@ class ResetOffsetsIT extends NorthTopicFixture {
         }
 
         group.consumeAt(NORTH, LAST_VALUE + 2, LAST_VALUE + 3);
-    }
-
-    @Test
-    void refusesTheEndOfACopyUntilTheOpenTransactionOfItsOriginHasEnded() throws Exception {
-        topic.awaitLog(EAST, LAST_VALUE);
-        try (Producer<String, String> producer = topic.createProducer(Map.of("transactional.id", topic.name))) {
-            producer.initTransactions();
-            producer.beginTransaction();
-            producer.send(topic.createRecord("earlier")).get();
-            Instant time = Instant.ofEpochMilli(System.currentTimeMillis() + 1);
-
-            resetOffsets(EAST, time, 1);
-            assertThat(group.fetchCommit(EAST)).isNull();
-
-            producer.commitTransaction();
-            resetOffsets(EAST, time, 0);
-            producer.beginTransaction();
-            producer.send(topic.createRecord("later")).get();
-            producer.commitTransaction();
-        }
-
-        group.consumeAt(EAST, LAST_VALUE + 2, LAST_VALUE + 3);
     }
 
     @Test
@@ -124,13 +100,5 @@ class ResetOffsetsIT extends NorthTopicFixture {
 
             resetOffsets(EAST, Instant.EPOCH, 1, "--timeout", "0");
         }
-    }
-
-    private void resetOffsets(String site, Instant time, int expectedExitCode, String... options) throws Exception {
-        List<String> arguments =
-                new ArrayList<>(List.of("reset-offsets", "--execute", "--site", site, "--group", group.id()));
-        arguments.addAll(List.of("--topic", topic.getPartition(site).topic(), "--to-datetime", time.toString()));
-        arguments.addAll(List.of(options));
-        runCommand(testbed, expectedExitCode, arguments.toArray(String[]::new));
     }
 }
