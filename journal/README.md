@@ -8,6 +8,7 @@ Each file records one design decision: the problem, every option with its number
 - [Where the main job's time goes](time-breakdown.md)
 - [All dimensions at once](load-multiples.md)
 - [Measurements that the documents had up to 5029e5a0](earlier-measurements.md)
+- [An operator's drill from the manual](operator-drill.md)
 - [The baseline](baseline.md)
 - [Performance up to the first release](first-release-performance.md)
 - [Full-load figures up to 023d4171](second-release-performance.md)
