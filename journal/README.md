@@ -35,6 +35,7 @@ Each file records one design decision: the problem, every option with its number
 - [Truncations that a site did not see](unseen-truncations.md)
 - [Power loss of a whole site](power-loss.md)
 - [Copying from a peer](peer-copies.md)
+- [Lost tails that a copy has passed](passed-gap-audit.md)
 - [Crossing a link once](link-relay.md)
 - [A loss stays until it is acknowledged](incidents.md)
 

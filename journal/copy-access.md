@@ -27,6 +27,8 @@ A timeout of `DescribeAcls` fails the whole cycle. Formerly it counted as unread
 - Superusers, and rules outside Kafka's ACLs, are invisible.
 - A grant that is added at the target takes one cycle to pause the copy. Without Alter, the records from before a restriction stay readable. The problem names them. Only an ACL or a deletion ends that access:
   the workers may not create the first, and the second would destroy records that the origin holds. Nothing announces the restriction when the records are copied.
+  A review noted that the workers could delete the copy's records. That was considered again and not built: one mistaken ACL at an origin would empty every copy under the consumers that may read it, against the rule that a copy
+  deletes nothing that its origin holds. Withholding all topics until the workers have Alter would stop every secured deployment of `023d4171`. The row stays open.
 - An origin of `023d4171` reports no policy, so its topics are copied as before.
 
 ## Records that outran a restriction

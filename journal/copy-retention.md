@@ -40,6 +40,10 @@ A deployment without it must keep copying, must not fill its disks, and should l
 So one of the three fails. The time limit fails only after a worker outage of hours together with a raised retention, and the origin still has the records. That case is made visible: `check` fails beforehand,
 and `EarlyExpiryDetector` reports `copy_expired_early` afterwards. It examines only copies with such a limit, because an operator's own `DeleteRecords` on a copy is intended.
 
+A review found that this proof excludes an unlimited copy and a refusal. The default is now the first of those for as long as it is possible: the limits apply only while a disk with a replica has at most
+`replication.min-free-disk-percent` free. Refusing records at that point was rejected: the origin would then expire records that no copy has, which is the same harm for more records, and without the outage of all workers.
+So the row is closed while the disks have room, and on a nearly full disk each option loses something.
+
 A topic policy that caps the retention has no such demand to keep working, so a new copy is refused until an override accepts a limit. Pausing an existing copy would not stop its expiry, so that continues.
 
 ## Compaction
@@ -59,7 +63,14 @@ That alone left a copy that receives records, but does not get the change before
 and each subscription says whether the copy compacts. An origin or peer whose topic does not compact refuses such a subscription. A target that is cut off pauses its compaction, stores that in the catalog, and is then filled by its peer as before.
 Raising the restriction time instead would have stopped that fill. The median lag of a compacted topic rose from 9.7 to 10.5 ms, in single runs that also listed ACLs. After a change, the next record arrived 2.5 s later, at a copy that no longer compacted.
 
-The 27 s stay for an origin of 023d4171, and for one history that the subscription cannot show: the origin starts and stops compacting, and the target applies the start after it has received later records. That is open; `verify` fails.
+The 27 s stay for an origin of 023d4171, and for one history that the subscription cannot show: the origin starts and stops compacting, and the target applies the start after it has received later records. 
+That history is now closed: no topic list starts or resumes a compaction by itself.
+
+| Option | Verdict |
+|---|---|
+| Subscriptions carry the time of the last applied change | A peer cannot enforce it without stopping the fill of a cut-off target, and a sender with an older catalog does not know the change. |
+| Start with a pause of 27 s | Only moves the limit to 54 s |
+| **Start paused, store that the copy compacts, and then ask the origin's brokers** | After the catalog's entry no site sends a record that follows a stop, and the answer covers all earlier ones. An origin of 023d4171 answers from its catalog. |
 
 Before the change, a copy can remove a superseded record earlier than its origin does. That cannot be prevented: the lag is a config of the topic, an idle partition of the origin may never be cleaned, and waiting for it would leave
 every other partition uncompacted. The origin could have removed that record at any moment, so no consumer can rely on it.

@@ -158,12 +158,12 @@ The code is that of `31c76019`. The run ended for lack of CPU time, so 100,000 s
 The skips and repeats of the first kind of run have ended, but its rate of P8 misses has not fallen. Most of the 15, such as 200234, 201363 and 204193, have a recreated topic, and are not traced.
 Three earlier misses of about four records (253, 101078, 102661) were a killed worker's delayed batch from an earlier episode, which the oracle does not excuse.
 
+[A later entry](passed-gap-audit.md) traces those failures.
+
 ## Next steps
 
-1. A former owner's delayed batch can reach the peer's copy after the peer has answered. The answer would have to wait for the fence of the peer's next append.
-2. Give history entries the origin's time. That would order two lost tails without record timestamps, and replace `LATER_RECORD`, `RECORDS_IF_LATER` and `TAIL_IF_LATER`.
-3. `status` shows the relayed checkpoints of a dead path as stale. With `flows`, it also shows the relayed records as lagging.
-4. With four or more sites, ask the other peers at each new leader epoch of a peer's stream.
-5. `status` has no row for a lost origin, so a new site shows no progress.
-6. `CopyRequests.getMap` casts the recorder's map. `offsetsync` should expose the segments through an interface.
-7. The cost of the question at each leader epoch was not measured at 3,000 partitions. It carries up to 1 KB, and the peer reads up to 1 MiB.
+1. Give history entries the origin's time. That would order two lost tails without record timestamps, and replace `LATER_RECORD`, `RECORDS_IF_LATER` and `TAIL_IF_LATER`.
+2. `status` shows the relayed checkpoints of a dead path as stale. With `flows`, it also shows the relayed records as lagging.
+3. `status` has no row for a lost origin, so a new site shows no progress.
+4. `CopyRequests.getMap` casts the recorder's map. `offsetsync` should expose the segments through an interface.
+5. The cost of the question at each leader epoch was not measured at 3,000 partitions. It carries up to 1 KB, and the peer reads up to 1 MiB.

@@ -52,6 +52,6 @@ The gap is missed if the lag is below 10 s. [docs/retention.md](../../docs/topic
 
 | Case | Why |
 |---|---|
-| The key's last value is in a lost tail or a former topic, or was adopted and is below the origin's log start | Undecidable. In one history the origin later wrote and deleted the key, and its cleaner removed both; in the other, it wrote and superseded another key at those offsets. All logs are equal. The first needs a tombstone, and in the second that would destroy the only record. No refusal precedes the harm: the origin removes the tombstone while the target is cut off, and a pause leaves the same value in the copy. |
-| `delete.retention.ms` is below 10 s, or shorter than two scans | Kafka gives no reader a valid snapshot if its read outlasts that time. Scanning at every gap would be right, but a transactional topic has gaps all the time, and would never catch up again. This is a trade-off, not a proof. |
-| A peer missed the tombstone without having had the value, and then fills a target that has the value | Open. Both targets must lag by more than `delete.retention.ms`, in turn. A scan of the peer's copy could decide it, and was not built. |
+| The key's last value is in a lost tail or a former topic, or was adopted and is below the origin's log start | Undecidable. In one history the origin later wrote and deleted the key, and its cleaner removed both; in the other, it wrote and superseded another key at those offsets. All logs are equal. The first needs a tombstone, and in the second that would destroy the only record. No refusal precedes the harm: the origin removes the tombstone while the target is cut off, and a pause leaves the same value in the copy. With a third site that has both the tail and the tombstone, its copy could decide the key; that is not built. |
+| `delete.retention.ms` is below 10 s, or shorter than two scans | Kafka gives no reader a valid snapshot if its read outlasts that time. Scanning at every gap would be right, but a transactional topic has gaps all the time, and would never catch up again. This is a trade-off, not a proof, and `check` fails below 10 s. A fix needs two parts, neither of which is built: the sender flags the gaps that no marker or aborted batch explains, and the scan reads the tombstones before the keys. |
+| A peer missed the tombstone without having had the value, and then fills a target that has the value | Closed while the origin may return: such a target waits for it at every offset that the peer skips. Once the origin is declared lost, the gap is passed with the incident. |

@@ -21,6 +21,7 @@ final class CurrentPeriods {
     private final PeerFeed peers;
     private final OriginPartition partition;
     private boolean current;
+    private boolean hasBeenCurrent;
     private long startNanos;
     private long endNanos;
 
@@ -38,7 +39,11 @@ final class CurrentPeriods {
         boolean wasCurrent = current;
         current = queue.hasCaughtUp() && nowNanos - queue.getCaughtUpNanos() <= MAX_LAG_NANOS;
         if (current) {
-            startNanos = wasCurrent ? startNanos : nowNanos;
+            if (!wasCurrent) {
+                // Before its first period, no peer had a record of a new partition.
+                startNanos = !hasBeenCurrent && queue.hasStartedWithOrigin() ? Long.MIN_VALUE : nowNanos;
+            }
+            hasBeenCurrent = true;
             endNanos = queue.getCaughtUpNanos();
         } else if (wasCurrent && coversDarkPeers(startNanos, endNanos)) {
             savedStartNanos = startNanos;

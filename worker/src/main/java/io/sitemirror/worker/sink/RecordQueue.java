@@ -101,6 +101,7 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
 
     private boolean originStalled;
     private boolean allOffsetsExpected;
+    private boolean startedWithOrigin;
     private int headRecordIndex;
     private long size;
 
@@ -357,6 +358,11 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
                 && (histories.hasReceivedBlock() || hasReceivedAllWithin(MAX_CURRENT_AGE_NANOS, nowNanos));
     }
 
+    /** Returns whether this owner has copied a partition from its start that appeared while its origin was mirrored. */
+    boolean hasStartedWithOrigin() {
+        return startedWithOrigin;
+    }
+
     boolean isSubscribedToPeer() {
         return subscription != null && servedByPeer;
     }
@@ -491,6 +497,7 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
                 } else if (position == null && allOffsetsExpected && start.offset() > 0) {
                     problems.reportOffsetsDeleted(0, start.offset());
                 }
+                startedWithOrigin |= position == null && allOffsetsExpected && start.offset() == 0;
                 position = start;
                 lastCopiedRecord = discontinuity.lastRecord();
                 heldRecords.setChecksNextRecord(true);

@@ -31,6 +31,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.errors.NotEnoughReplicasException;
 import org.apache.kafka.common.header.Header;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -618,6 +619,44 @@ class PeerCopyTest {
     }
 
     @Test
+    void reportsNoUnansweredGapInATopicThatIsNewerThanThePeersOutage() {
+        try (ThreeSiteFixture newSites = new ThreeSiteFixture(new Random(1), 1, "delete", true)) {
+            OriginHistoryModel model = new OriginHistoryModel(newSites, 0);
+            newSites.isolate(newSites.east);
+            model.appendRecords(1);
+            newSites.advanceMillis(20_000);
+            model.getOriginLog().electLeader();
+            model.appendRecords(1);
+            newSites.advanceMillis(10_000);
+
+            assertThat(model.getCopiedNumbers(newSites.harbor)).hasSize(2);
+            assertThat(newSites.harbor.getProblemKinds()).doesNotContain(PartitionProblems.PEER_UNANSWERED);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 20})
+    void settlesAFormerTopicOnceThePeerAnswers(int missedCount) {
+        lagHarbor(() -> IntStream.range(0, missedCount).forEach(index -> partition.appendRecords(1)));
+        sites.isolate(sites.east);
+        sites.createOriginTopic();
+        partition.startNewTopic();
+        partition.appendRecords(1);
+        sites.harbor.receiveTopicList();
+        sites.heal(sites.north, sites.harbor);
+        sites.advanceMillis(20_000);
+        assertThat(sites.harbor.getProblemKinds()).contains(PartitionProblems.FORMER_TOPIC_UNFINISHED);
+
+        sites.east.receiveTopicList();
+        sites.network.healAll();
+        sites.advanceMillis(30_000);
+
+        assertThat(sites.harbor.getProblemKinds())
+                .filteredOn(Incident.PASSED_RECORDS_KINDS::contains)
+                .isEqualTo(missedCount == 0 ? List.of() : List.of(PartitionProblems.RECORDS_ONLY_AT_PEER));
+    }
+
+    @Test
     void waitsForTheOriginAtRecordsThatThePeerHasDeleted() {
         lagHarbor(() -> IntStream.range(0, 20).forEach(index -> partition.appendRecords(1)));
         partition.trimCopy(sites.east, sites.east.getLog(0).getEndOffset() - 2);
@@ -760,11 +799,12 @@ class PeerCopyTest {
         assertHarborHas(13);
     }
 
+    /** East's append is held back, so the tail is still in its queue when Harbor asks. */
     @Test
     void getsATailThatThePeerHadOnlyQueuedWhenARestoredOriginReusedItsLeaderEpoch() {
         sites.isolate(sites.harbor);
         sites.advanceMillis(4_000);
-        sites.east.getLog(0).setHealth(SimulatedLog.Health.BELOW_MIN_ISR);
+        sites.east.getLog(0).setAppendError(new NotEnoughReplicasException("The append is held back"));
         partition.getOriginLog().electLeader();
         partition.appendRecords(10);
         sites.advanceMillis(5_000);
@@ -774,9 +814,10 @@ class PeerCopyTest {
         partition.appendRecords(3);
         sites.heal(sites.east, sites.harbor);
         sites.heal(sites.north, sites.harbor);
-        sites.advanceMillis(10_000);
+        sites.advanceMillis(4_000);
 
-        sites.east.getLog(0).setHealth(SimulatedLog.Health.WRITABLE);
+        sites.east.getLog(0).setAppendError(null);
+        sites.advanceMillis(5_000);
         sites.network.healAll();
         sites.advanceMillis(20_000);
 

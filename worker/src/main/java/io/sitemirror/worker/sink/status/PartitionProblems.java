@@ -169,8 +169,9 @@ public final class PartitionProblems {
 
     /** {@code hasRecords} is false if {@code peer} did not answer. */
     public void reportUnfinishedTopic(OriginPosition end, String peer, boolean hasRecords) {
-        reportIncident(
+        registry.reportIncident(
                 FORMER_TOPIC_UNFINISHED,
+                subject,
                 "The copy ends the origin's former topic %s at offset %d. Site %s %s."
                         .formatted(
                                 end.topicId(),
@@ -179,12 +180,13 @@ public final class PartitionProblems {
                                 hasRecords
                                         ? "holds later records of it, but not all from that offset on"
                                         : "did not answer, and may hold later records of it"),
-                "Consumers that need those records must read them at site " + peer + ".");
+                "Consumers that need those records must read them at site " + peer + ".",
+                hasRecords ? -1 : end.offset());
     }
 
     /** The incident keeps the lowest origin offset of all gaps that it stands for. */
     public void reportUnansweredGap(long originOffset, String peer) {
-        Incident open = findUnansweredGap();
+        Incident open = findOpenIncident(PEER_UNANSWERED);
         long knownOffset = open == null ? originOffset : Math.min(originOffset, open.lastOffset());
         long firstOffset = registry.getIncidents().isLoaded() ? knownOffset : 0;
         registry.reportIncident(
@@ -197,9 +199,14 @@ public final class PartitionProblems {
                 firstOffset);
     }
 
-    /** Returns the open incident of {@link #reportUnansweredGap}, or null. */
+    /** Returns an open incident that stands only for a peer's missing answer, or null. */
     public @Nullable Incident findUnansweredGap() {
-        return registry.getIncidents().findOpenIncident(Incident.toKey(PEER_UNANSWERED, subject));
+        Incident unfinished = findOpenIncident(FORMER_TOPIC_UNFINISHED);
+        return unfinished != null && unfinished.lastOffset() >= 0 ? unfinished : findOpenIncident(PEER_UNANSWERED);
+    }
+
+    private @Nullable Incident findOpenIncident(String kind) {
+        return registry.getIncidents().findOpenIncident(Incident.toKey(kind, subject));
     }
 
     public void withdrawIncident(Incident incident) {

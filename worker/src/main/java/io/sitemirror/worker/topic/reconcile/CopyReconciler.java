@@ -231,7 +231,9 @@ final class CopyReconciler {
         // If an operator has deleted the latter, its reservation keeps it from returning.
         boolean created = writable != null && writable.partitionCount() >= origin.partitionCount();
         boolean ended = stored != null && !stored.topic().exported();
-        boolean complete = (isLost(origin) || (relayed.deleted() && writable != null)) ? created : ended;
+        boolean extendsCopy = writable != null
+                && (relayed.deleted() || !writable.origin().topicId().equals(origin.topicId()));
+        boolean complete = (isLost(origin) || extendsCopy) ? created : ended;
         if (!isAccepted(origin) || complete) {
             return;
         }
@@ -241,15 +243,14 @@ final class CopyReconciler {
         }
         if (known != null) {
             OriginTopic topic = known.origin();
-            if (topic.topicId().equals(origin.topicId())) {
-                int partitionCount = Math.max(topic.partitionCount(), origin.partitionCount());
-                expectedCopies.put(
-                        name,
-                        new ExpectedCopy(
-                                new OriginTopic(
-                                        topic.site(), topic.name(), topic.topicId(), partitionCount, topic.configs()),
-                                true));
-            }
+            // The topic IDs can differ: the peer may have seen a recreation, whose records need its partitions too.
+            int partitionCount = Math.max(topic.partitionCount(), origin.partitionCount());
+            expectedCopies.put(
+                    name,
+                    new ExpectedCopy(
+                            new OriginTopic(
+                                    topic.site(), topic.name(), topic.topicId(), partitionCount, topic.configs()),
+                            true));
         } else if (relayed.unrestricted()
                 || context.config().get().replication().isAclExempt(origin.name())) {
             expectedCopies.put(name, new ExpectedCopy(origin, true));

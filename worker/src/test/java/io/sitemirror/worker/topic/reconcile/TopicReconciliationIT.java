@@ -121,6 +121,12 @@ class TopicReconciliationIT {
                     .returns(false, RemoteTopic::exported)
                     .returns(1, RemoteTopic::partitionCount);
             assertThat(harbor.getCatalog().remoteTopics()).doesNotContainKey("north.relayed-restricted");
+
+            for (String name : List.of("relayed-known", "relayed-deleted")) {
+                OriginTopic recreated = new OriginTopic("north", name, Uuid.randomUuid(), 4, Map.of());
+                harbor.relayedTopics.add(new RelayedTopics.RelayedTopic(recreated, "east", true));
+                waitForCopy("north." + name, 4);
+            }
         } finally {
             harbor.relayedTopics.clear();
         }
@@ -147,6 +153,13 @@ class TopicReconciliationIT {
             }
             assertThat(harbor.describeConfigs("west.stock").get("cleanup.policy"))
                     .contains("compact");
+
+            harbor.relayedTopics.clear();
+            harbor.deleteCopy("west.stock");
+            harbor.relayedTopics.add(new RelayedTopics.RelayedTopic(
+                    new OriginTopic("west", "stock", Uuid.randomUuid(), 3, Map.of()), "east", true));
+            waitForCopy("west.stock", 3);
+
             harbor.relayedTopics.add(new RelayedTopics.RelayedTopic(
                     new OriginTopic("west", "restricted", getOriginId("restricted"), 1, Map.of()), "east", false));
             waitForProblem("topics at east", "has copies of the lost site west that this site lacks");
