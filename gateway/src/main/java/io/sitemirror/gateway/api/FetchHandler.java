@@ -216,12 +216,11 @@ final class FetchHandler {
                     outOfRangePartitions.remove(local.topicPartition());
                 }
                 if (read.reader().isOutOfRange()) {
-                    if (read.reader().needsEarliestReset()) {
-                        outOfRangePartitions.add(local.topicPartition());
-                        context.site()
-                                .clientPositions()
-                                .recordOutOfRange(request.header().clientId(), local.topicPartition());
-                    }
+                    // Earlier fetches at the position do not show that it is from this log's history.
+                    outOfRangePartitions.add(local.topicPartition());
+                    context.site()
+                            .clientPositions()
+                            .recordOutOfRange(request.header().clientId(), local.topicPartition());
                     setError(read.result(), Errors.OFFSET_OUT_OF_RANGE);
                 } else if (cursor == null) {
                     shortenWait();

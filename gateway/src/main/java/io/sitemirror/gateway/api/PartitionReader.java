@@ -19,7 +19,6 @@ final class PartitionReader {
     private final CompletableFuture<LocalPosition> lookup;
     private @Nullable FetchCursor cursor;
     private boolean failed;
-    private boolean delivered;
     private boolean followsFailure;
     private long retryTimeNanos;
 
@@ -28,7 +27,6 @@ final class PartitionReader {
 
     /** {@code previous} is the connection's last reader of the partition. */
     PartitionReader(SessionContext context, PartitionLog log, long position, @Nullable PartitionReader previous) {
-        delivered = previous != null && previous.delivered;
         followsFailure = previous != null && previous.failed;
         this.context = context;
         this.log = log;
@@ -79,11 +77,6 @@ final class PartitionReader {
                 && (lookup.join().kind() == LocalPosition.Kind.DELETED || passesReplacedRecords());
     }
 
-    /** Returns whether the reset of a position that {@linkplain #isOutOfRange is out of range} must pass no record. */
-    boolean needsEarliestReset() {
-        return !delivered || passesReplacedRecords();
-    }
-
     /** Returns null until the lookup has found a position in or beyond the log, and after a failure. */
     @Nullable
     FetchCursor findCursor() {
@@ -104,7 +97,6 @@ final class PartitionReader {
     }
 
     void markDelivered() {
-        delivered = true;
         followsFailure = false;
     }
 

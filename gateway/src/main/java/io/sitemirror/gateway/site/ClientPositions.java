@@ -59,7 +59,7 @@ public final class ClientPositions {
         findRuns(clientId, partition, position).forEach(run -> run.requestRewind(rewindPosition));
     }
 
-    /** Records that the client's first position was deleted here. Its reset policy can then pass any record. */
+    /** Records that the client's position was deleted here. Its reset policy can then pass any record. */
     public void recordOutOfRange(String clientId, TopicPartition partition) {
         if (outOfRangeKeys.size() >= MAX_ENTRY_COUNT) {
             outOfRangeKeys.clear();

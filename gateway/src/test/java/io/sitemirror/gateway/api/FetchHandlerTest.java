@@ -65,10 +65,30 @@ class FetchHandlerTest {
             assertThat(result.records().sizeInBytes()).isZero();
             return result.errorCode() == Errors.OFFSET_OUT_OF_RANGE.code();
         });
+        assertThat(listLatestOffset()).isEqualTo(VirtualOffsets.BEGINNING);
+    }
+
+    /** The position is from a lost tail. The deletion removes no unread record, only the one that located the position. */
+    @Test
+    void resetAfterSuccessfulFetchesSkipsNoRetainedRecord() throws Exception {
+        site.origin.electLeader();
+        site.refreshMetadata();
+        assertThat(fetchOffsets(origin.setFetchOffset(toPosition(50)))).containsExactly(List.of());
+
+        site.origin.deleteRecords(1);
+        site.origin.appendRecords(10);
+        site.origin.electLeader();
+        site.refreshMetadata();
+        await().pollInSameThread()
+                .until(() -> fetchPartitions(origin).get(0).errorCode() == Errors.OFFSET_OUT_OF_RANGE.code());
+        assertThat(listLatestOffset()).isEqualTo(VirtualOffsets.encodeOffset(0, 1, 1));
+    }
+
+    private long listLatestOffset() throws Exception {
         ListOffsetsRequestData request = SampleRequests.createListOffsets(ORIGIN_PARTITION);
         request.topics().get(0).partitions().get(0).setTimestamp(ListOffsetsRequest.LATEST_TIMESTAMP);
         ListOffsetsResponseData response = SimulatedSite.callSession(session, request, 7);
-        assertThat(response.topics().get(0).partitions().get(0).offset()).isEqualTo(VirtualOffsets.BEGINNING);
+        return response.topics().get(0).partitions().get(0).offset();
     }
 
     private List<FetchResponseData.PartitionData> fetchPartitions(FetchPartition... partitions) throws Exception {

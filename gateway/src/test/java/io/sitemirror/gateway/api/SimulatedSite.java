@@ -372,7 +372,7 @@ final class SimulatedSite implements BrokerChannel, Workers, LogAccess {
                         .partitions()
                         .add(new MetadataResponsePartition()
                                 .setLeaderId(BROKER_ID)
-                                .setLeaderEpoch(0));
+                                .setLeaderEpoch(getLog(name).openLog().getLeaderEpoch()));
             } else {
                 topic.setErrorCode(Errors.UNKNOWN_TOPIC_OR_PARTITION.code());
             }
