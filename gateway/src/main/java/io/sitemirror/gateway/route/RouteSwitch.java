@@ -28,7 +28,7 @@ public final class RouteSwitch {
     /** A dark site delays a switch by this much. */
     private static final Duration OPTIONAL_SITE_TIMEOUT = Duration.ofSeconds(1);
 
-    /** The stored generation, and what its site may lack of the sites that did not answer. */
+    /** The stored generation, and warnings about its site's workers and the records that it may lack. */
     public record Result(Route route, List<String> warnings) {}
 
     private final Deployment deployment;
@@ -93,20 +93,17 @@ public final class RouteSwitch {
             }
         }
         storeAtSites(route, reachableSites);
-        return new Result(route, describeStrandedRecords(route.activeSite(), reachableSites));
+        return new Result(route, fetchWarnings(route.activeSite(), reachableSites));
     }
 
-    private List<String> describeStrandedRecords(String site, List<String> reachableSites) throws InterruptedException {
+    private List<String> fetchWarnings(String site, List<String> reachableSites) throws InterruptedException {
         List<String> unreachableSites = clientsBySite.keySet().stream()
                 .filter(origin -> !reachableSites.contains(origin))
                 .toList();
-        if (unreachableSites.isEmpty()) {
-            return List.of();
-        }
         try (SiteReadiness readiness = new SiteReadiness(deployment.getConfig(site), site)) {
-            return readiness.describeStrandedRecords(unreachableSites);
+            return readiness.fetchWarnings(unreachableSites);
         } catch (IOException e) {
-            return List.of("The workers of " + site + " cannot be asked what they lack of " + unreachableSites + ": "
+            return List.of("The workers of " + site + " cannot be asked whether they run, or which records they lack: "
                     + e.getMessage());
         }
     }

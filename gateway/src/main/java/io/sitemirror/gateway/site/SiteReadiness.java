@@ -69,8 +69,30 @@ public final class SiteReadiness implements AutoCloseable {
         return failures.reasons();
     }
 
-    /** Returns what this site may lack of {@code unreachableSites}. */
-    public List<String> describeStrandedRecords(Collection<String> unreachableSites) throws InterruptedException {
+    /** Returns a warning if no worker answers, and what this site may lack of {@code unreachableSites}. */
+    public List<String> fetchWarnings(Collection<String> unreachableSites) throws InterruptedException {
+        List<String> warnings = new ArrayList<>(checkWorkers());
+        if (!unreachableSites.isEmpty()) {
+            warnings.addAll(describeStrandedRecords(unreachableSites));
+        }
+        return warnings;
+    }
+
+    private List<String> checkWorkers() throws InterruptedException {
+        List<String> addresses = new ArrayList<>();
+        for (HostPort worker : config.getSite(site).workers()) {
+            try {
+                requireGatewayService(worker);
+                return List.of();
+            } catch (IOException e) {
+                addresses.add(worker.toString());
+            }
+        }
+        return List.of("No worker of " + site + " answers gateways at " + String.join(", ", addresses)
+                + ". Consumers can stall until one does. Start or upgrade the workers, or switch to another site.");
+    }
+
+    private List<String> describeStrandedRecords(Collection<String> unreachableSites) throws InterruptedException {
         try {
             return describeStrandedRecords(fetchStatus(), unreachableSites, groups.countStrandedGroups());
         } catch (IOException e) {

@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 import static org.assertj.core.api.InstanceOfAssertFactories.list;
 
+import io.sitemirror.gateway.testing.FreePorts;
 import io.sitemirror.worker.status.SiteStatus;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -25,6 +29,25 @@ class SiteReadinessTest implements SiteReadiness.Groups {
                 .extracting("reasons", list(String.class))
                 .singleElement(STRING)
                 .contains("routed", "positions that conflict", "sitemirror failover");
+    }
+
+    @Test
+    void warnsIfNoWorkerAnswers(@TempDir Path directory) throws Exception {
+        int port = FreePorts.findRange(2);
+        Path file = Files.writeString(directory.resolve("sitemirror.yaml"), """
+                sites:
+                  north: {bootstrap.servers: "127.0.0.1:1", workers: ["127.0.0.1:%d"]}
+                  east: {bootstrap.servers: "127.0.0.1:2", workers: ["127.0.0.1:%d"]}
+                tls: {enabled: false}
+                routes: {shop: {sites: [north, east]}}
+                ...
+                """.formatted(port + 1, port));
+        try (SiteReadiness readiness =
+                new SiteReadiness(Deployment.readForRoute(file, "shop").getConfig("east"), "east")) {
+            assertThat(readiness.fetchWarnings(List.of()))
+                    .singleElement(STRING)
+                    .contains("No worker of east", "127.0.0.1:" + port);
+        }
     }
 
     @Test
