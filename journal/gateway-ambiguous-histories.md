@@ -70,6 +70,25 @@ It waits until then, because a returning peer can still raise the incarnation, a
 | The time or a random number in the virtual offset | 5 bits remain below 2^53, and a memory snapshot starts nothing that would draw it. |
 | The gateway remembers a checksum of each partition's last batch | Not built. It would notice a continued epoch until its own restart, but could only stop the partition: the replacement has no higher numbers. |
 
+## A restore, and then a deletion of all records
+
+A `latest` consumer waits at the end of a restored origin, with a position from the lost history. The origin deletes its records, and new ones arrive. Their incarnation or leader epoch is new, so the position is looked up again,
+now without the record before it, and counts as deleted. The gateway answered the following `latest` with the log start only if the connection had no successful fetch in the partition. An empty fetch counted, so the consumer skipped the new records.
+
+The wrong guess was that a fetched position belongs to this log, so that it can be out of range only as at a broker.
+
+| Option | Verdict |
+|---|---|
+| **Every reset after `OFFSET_OUT_OF_RANGE` for a deleted position goes to the log start** | Chosen. It removes a flag. A `latest` consumer that retention overtakes now reads the retained records, which a broker would let it skip. |
+| Compare the incarnations | Not built. A lost tail within one incarnation has the same effect, as in `FetchHandlerTest`. |
+| Apply the policy if the connection's last local offset is below the log start | Not built. It keeps a broker's behaviour, but adds a case whose only gain is a skip. |
+
+## A librdkafka member passes a former topic
+
+This is open. In 2 topics of 3 random runs, a running member missed the last records of a recreated topic, and did not get them after a switch to a copy that held them. It repeated nothing there, so it was never returned to them.
+A restarted group was, and so were the Java members, whose commits the gateway refused. Both topics were compacted, Harbor was cut off, and the recreation came 6.5 s after a restart of the origin, or 2.5 s after a switch to it.
+The logs do not show whether the group's checkpoint lacked the gap, or the gateway accepted a commit past it. A scripted history with those conditions did not skip in 15 topics, but 14 of its members had read the records before the deletion.
+
 ## Repeats beyond a commit interval
 
 These remain. A position is one number, so a group that must return to unread records repeats all that follow them, as after a recreation whose former topic it had not finished. Dropping those would need a stored set of
