@@ -24,6 +24,9 @@ The seeds are those of the code in which each was found. Any change of timing gi
 | 1011012, 1011091 (skips) | Without IDs, a segment that merely spanned the start counted as the parent | Every possible parent must be held, and one that ends at the start is preferred |
 | 1011225, 1011370 (skips) | An earlier timestamp counted as proof that the target had a record | The request has the end of each leader epoch, which limits the start |
 
+The change for four sites at first kept every replacement site empty, which an operator's drill found. At offset 0, the question counted the stream's own first record as lost, so each answer replaced the stream.
+Its only test had a compacted topic and a started copy. That offset is no longer a gap, and a stream is replaced at most once per position. `longer_copy_at_peer` also ended when a stream was received, and now lasts until it is appended.
+
 ## The audit
 
 | Option | Verdict |

@@ -363,6 +363,11 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
         return startedWithOrigin;
     }
 
+    /** Returns whether the subscription or the remaining entries are a peer's. */
+    boolean isServedByPeer() {
+        return servedByPeer && (subscription != null || !entries.isEmpty());
+    }
+
     boolean isSubscribedToPeer() {
         return subscription != null && servedByPeer;
     }
@@ -720,8 +725,9 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
             long nextOffset = hasRecord
                     ? block.records().getOffset(headRecordIndex)
                     : block.nextPosition().offset();
-            return new Gap(
-                    position, null, new OriginState.Successor(leaderEpoch, Math.max(0, nextOffset - 1), null), null);
+            return nextOffset == 0
+                    ? null
+                    : new Gap(position, null, new OriginState.Successor(leaderEpoch, nextOffset - 1, null), null);
         }
         RecordFingerprint record = hasRecord
                 ? RecordFingerprint.of(position.topicId(), block.records().get(headRecordIndex))

@@ -86,9 +86,15 @@ final class UpstreamSelector implements PeerSearch.Listener {
     private boolean relayed;
 
     private @Nullable CopySubscription stream;
+    private @Nullable String streamPeer;
+
+    /** Where one peer's stream has replaced another's. That happens once, or two peers could replace each other for ever. */
+    private @Nullable OriginPosition replacedPosition;
+
     private long nextRelayNanos;
     private boolean hasSeveralPeers;
     private boolean answered;
+    private boolean searchAnswered;
 
     /** Whether an audit has followed the deletion of the origin topic, after which no gap requests one. */
     private boolean endAudited;
@@ -134,7 +140,12 @@ final class UpstreamSelector implements PeerSearch.Listener {
     /** Returns the peer that is known to hold records which this copy lacks and the origin does not serve, or null. */
     @Nullable
     String getLongerCopySite() {
-        return searchesInStall && queue.isSubscribedToPeer() ? null : longerCopySite;
+        if (searchesInStall && queue.isServedByPeer()) {
+            return null;
+        }
+        // The end of a stream does not mean that its records are appended. A followed peer's always wait for a moment.
+        boolean appending = queue.isServedByPeer() && !queue.isEmpty() && (!following || (heldGap != null && !relayed));
+        return longerCopySite == null && appending ? streamPeer : longerCopySite;
     }
 
     /** Returns a connected peer while none has answered since the takeover, and null otherwise. */
@@ -185,7 +196,7 @@ final class UpstreamSelector implements PeerSearch.Listener {
     /** Returns whether the peers have been asked at {@code gap}, and starts to ask them otherwise. */
     boolean mayPassGap(Gap gap) {
         audit.requestAudit();
-        if (gap.equals(passedGap)) {
+        if (gap.equals(passedGap) || (queue.isServedByPeer() && Objects.equals(gap.position(), replacedPosition))) {
             return true;
         }
         if (!settings.get().isEnabledForPeers()) {
@@ -348,6 +359,8 @@ final class UpstreamSelector implements PeerSearch.Listener {
         if (!current) {
             return null;
         }
+        replacedPosition = gap != null && queue.isServedByPeer() ? gap.position() : null;
+        streamPeer = query.peer();
         following &= gap == null;
         relayed &= gap == null;
         stream = subscription;
@@ -360,7 +373,7 @@ final class UpstreamSelector implements PeerSearch.Listener {
     public void onNoRecords(PeerSearch.Query query, CopyListener.End end) {
         boolean unreachable = end == CopyListener.End.UNREACHABLE;
         tailUnchecked |= unreachable;
-        answered |= !unreachable;
+        searchAnswered |= !unreachable;
         if (query.request().origin().verdict() == Verdict.GONE && !endAudited) {
             endAudited = true;
             audit.requestAudit();
@@ -526,6 +539,7 @@ final class UpstreamSelector implements PeerSearch.Listener {
         following = followedPeer != null;
         relayed = false;
         checksTail = false;
+        searchAnswered = false;
         searchesInStall = false;
         hasSeveralPeers = peers.size() > 1;
         searchPosition = queue.getCopiedPosition();
@@ -535,6 +549,7 @@ final class UpstreamSelector implements PeerSearch.Listener {
 
     private void finishSearch() {
         queue.getHeldRecords().clearDeclinedRecords();
+        answered |= searchAnswered;
         if (heldGap != null) {
             passedGap = heldGap;
         } else {

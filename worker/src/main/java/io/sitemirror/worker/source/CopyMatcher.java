@@ -151,7 +151,9 @@ final class CopyMatcher implements CopySearch {
                     && (isTopicGone()
                             || lineage.isLost(probe.index())
                             || isReplacedBefore(probe.index(), start.offset()))) {
-                probes.addFirst(new Probe(Purpose.RECORDS, probe.index(), limitToHeldEpoch(probe.index(), start)));
+                if (isTopicGone() || start.equals(getStart(probe.index())) || reachesEpochOf(start)) {
+                    probes.addFirst(new Probe(Purpose.RECORDS, probe.index(), limitToHeldEpoch(probe.index(), start)));
+                }
             }
             return null;
         }
@@ -171,6 +173,12 @@ final class CopyMatcher implements CopySearch {
             return judgeTail(probe, finding);
         }
         return probe.comparesLastRecord() ? judgeAnchor(probe, finding) : judgeRecords(probe, finding);
+    }
+
+    /** Returns false if the target's map no longer shows how much it has of the leader epoch of {@code start}. */
+    private boolean reachesEpochOf(OriginPosition start) {
+        return (target.segmentHasRecord() && target.segmentStartOffset() >= start.offset())
+                || target.epochEnds().stream().anyMatch(end -> end.leaderEpoch() <= start.leaderEpoch());
     }
 
     /** An earlier timestamp does not show that the target has a record: it may have left that leader epoch before it. */

@@ -37,6 +37,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Harbor copies North's records from East. {@link SurvivorSimulationTest} combines these cases with faults. */
@@ -904,6 +905,43 @@ class PeerCopyTest {
         incidents.withdrawIncident(incident);
         restartHarbor();
         assertThat(sites.harbor.getProblemKinds()).doesNotContain(PartitionProblems.RECORDS_ONLY_AT_PEER);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"delete, 0, true", "delete, 2, true", "delete, 2, false", "compact, 2, true"})
+    void fillsANewSiteFromTwoPeers(String cleanupPolicy, int electionCount, boolean originLost) {
+        try (ThreeSiteFixture fourSites = new ThreeSiteFixture(new Random(1), 1, cleanupPolicy, true)) {
+            OriginHistoryModel model = new OriginHistoryModel(fourSites, 0);
+            for (int index = 0; index <= electionCount; index++) {
+                model.appendRecords(5);
+                model.appendTransaction(2, index > 0);
+                fourSites.advanceMillis(5_000);
+                model.getOriginLog().electLeader();
+            }
+            fourSites.isolate(fourSites.north);
+            fourSites.network.cut("north", "south");
+            ThreeSiteFixture.Site south = fourSites.addSouth();
+            if (originLost) {
+                List.of(fourSites.east, fourSites.harbor, south).forEach(ThreeSiteFixture.Site::declareOriginLost);
+            }
+
+            fourSites.advanceMillis(30_000);
+
+            assertThat(model.getCopiedNumbers(south)).hasSize(model.getRecordCount());
+            model.checkCopy(south, false);
+            assertThat(south.getProblemKinds()).noneMatch(kind -> kind.contains("peer"));
+        }
+    }
+
+    @Test
+    void namesThePeerUntilItsRecordsAreAppended() {
+        lagHarbor(() -> partition.appendRecords(20));
+        sites.harbor.getLog(0).setAppendError(new NotEnoughReplicasException("The append is held back"));
+        sites.harbor.declareOriginLost();
+        loseNorth(20_000);
+
+        assertHarborHas(5);
+        assertThat(sites.harbor.getProblemKinds()).contains(LongerCopyReporter.LONGER_COPY_AT_PEER);
     }
 
     /** South has passed the lost tail while East was unreachable, and answers Harbor first. */
