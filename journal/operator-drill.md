@@ -24,6 +24,7 @@ North's links were cut about 4 s before it was killed, so that records were stra
    With one peer for `invoices`, set through `flows`, that topic was complete within 12 s and the others stayed empty. With one peer for all, all equalled East's copies.
    A profile and the source suggest a loop: with several peers, the first record's leader epoch is a gap, the search at that gap finds the same stream, and accepting it clears the queue.
    Meanwhile `switch --to west` exited with 0 after 33 s, because `longer_copy_at_peer` cleared for a moment, 1 s before the switch, with the copies still empty.
+   Both are [fixed](passed-gap-audit.md#causes). A new site on real brokers then had all 8,040 records of two topics at its first 200.
 2. **A gateway's group repeats the stranded records that it had processed.** The manual promised no repeat. A member rejoined at East, its commit of offset 1565 succeeded, and `OffsetFetch` then returned 1543.
 
 ## What the manual lacked

@@ -68,4 +68,4 @@ A peer also applied only its own file. With one path cut, it served a topic that
 
 ## Seeds
 
-SEEDS
+The run of the last change is not complete yet.
