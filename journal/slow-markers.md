@@ -22,10 +22,15 @@ The runs at Bixby's own load had 15 of the first kind.
 
 ## Why that is safe
 
-- **Sequence 0.** The writer has read every entry since its claim, and found a marker of its own producer ID and epoch but no batch. A second claim would find exactly that state.
+- **Sequence 0.** The writer has read every entry since its claim, and found a marker of its session's own epoch but no batch. Any other writer of that epoch needs a later claim.
   The first batch is still read back. A batch with an unknown outcome keeps the old path.
 - **A former session's claim** stops other owners, so that its writer can append. That session ended before this one looked at the log, so it never reads a marker that arrives later.
 - **A repeated takeover** treats the writer's last batch as any predecessor's. It needs no new epoch, because that batch had an older one than the session.
+
+**A wrong guess:** the first version restarted the sequence after any session's marker, because "a second claim would find exactly that state". But a second claim also stops the marker's owner.
+A paused owner whose fence marker followed the successor's claim wrote at sequence 0 too, and read nothing back. The broker acknowledged its batch as a retry of the successor's.
+If the origin was compacted between their reads, a record was lost or repeated. `LateFenceMarkerTest` failed 12 of 20 cases; 5,000 seeds of the simulation had not found it.
+Such a marker now costs an epoch again.
 
 ## Results
 
@@ -37,7 +42,7 @@ The runs at Bixby's own load had 15 of the first kind.
 
 The five changes were measured only together. Each variant of `SinkSimulationTest` passes seeds 0 to 4,999, including a new one with late markers and former owners.
 
-Its first version failed seed 4693: a marker that was 10 s late outlasted a simulated power loss of 6 s, after which the coordinator issued a lower epoch. A real outage ends that queue, so markers are now at most 5.5 s late there.
+Its first version failed seed 4693: a marker that was 10 s late outlasted a simulated power loss of 6 s, after which the coordinator issued a lower epoch. A real outage ends that queue, so the simulated outage now lasts until all markers have arrived.
 
 A run on 120 brokers then had none of those five reasons, but 20 epochs of a sixth. A peer's read of an idle copy had begun to need the session's own marker, which a claim
 without producer state refused. Such an epoch is unused, so the partition is now fenced with it. Without that change, 9 of 20 seeds of its test fail. It has not run on a cluster.

@@ -245,7 +245,11 @@ class OffsetCommitHandlerTest extends GroupScenario {
         assertThat(commitPosition(position)).isEqualTo(Errors.NONE);
         assertThat(site.getCopyOffset()).isEqualTo(4);
         assertThat(fetchRecords(reader, position).errorCode()).isZero();
-        site.resetTimeMs += PendingResets.PROPAGATION_DELAY_MS;
+        site.resetTimeMs += PendingResets.PROPAGATION_DELAY_MS - 1;
+        assertThat(fetchRecords(reader, position).errorCode())
+                .as("error before the other gateways can know the reset")
+                .isZero();
+        site.resetTimeMs++;
         assertThat(fetchRecords(reader, position).errorCode()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE.code());
         return reader;
     }

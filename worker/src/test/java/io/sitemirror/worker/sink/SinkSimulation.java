@@ -41,6 +41,7 @@ final class SinkSimulation {
     private int maxViewDelayMs = 2_000;
     private int stepCount = 120;
     private int maxPauseMs = 5_000;
+    private int maxMarkerDelayMs;
     private double oldTimestampProbability;
     private boolean deletesTails;
 
@@ -131,9 +132,9 @@ final class SinkSimulation {
         SimulatedTransactionCoordinator coordinator = fixture.cluster.getCoordinator();
         oldTimestampProbability = chooseFrom(List.of(0.0, 0.0, 0.02));
         double delayProbability = chooseFrom(List.of(0.2, 0.6));
-        // No marker may outlast the 6 s of a power loss.
+        maxMarkerDelayMs = 10_000;
         coordinator.setMarkerDelay((transactionalId, partition) ->
-                Duration.ofMillis(random.nextDouble() < delayProbability ? random.nextInt(5_500) : 0));
+                Duration.ofMillis(random.nextDouble() < delayProbability ? random.nextInt(maxMarkerDelayMs) : 0));
         fixture.origin.setCompactionAfterDelivery(random::nextBoolean);
         maxViewDelayMs = 20_000;
         maxPauseMs = 10_000;
@@ -287,8 +288,8 @@ final class SinkSimulation {
             worker.process().kill();
             worker.task().close();
         }
-        // Delayed requests arrive within this time; a real outage would discard them.
-        fixture.advanceMillis(6_000);
+        // Delayed requests and markers arrive within this time; a real outage would discard them.
+        fixture.advanceMillis(6_000 + maxMarkerDelayMs);
         IntStream.range(0, PARTITION_COUNT)
                 .mapToObj(fixture::getLog)
                 .forEach(log -> log.truncate(log.getEndOffset() - random.nextInt(10)));

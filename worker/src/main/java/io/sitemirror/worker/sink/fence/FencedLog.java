@@ -471,7 +471,11 @@ public final class FencedLog implements AppendListener {
         if (pendingBatch == null) {
             if (sequenceShared && sequenceArbitrary && result.producerMarked()) {
                 sequenceArbitrary = false;
-                nextSequence = 0;
+                // Another session starts at sequence 0 after its own marker, and reads no batch back.
+                MarkerWriter primaryWriter = scope.session().getPrimaryWriter();
+                if (primaryWriter.hasIdentity() && primaryWriter.getIdentity().equals(producer)) {
+                    nextSequence = 0;
+                }
             }
             end = result.end();
             listener.onIdle(end.offset(), end.leaderEpoch());

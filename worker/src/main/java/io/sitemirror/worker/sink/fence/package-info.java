@@ -18,7 +18,9 @@
  * which.
  *
  * <p>A slow broker can write the shard's own marker after the claim that it caused. That repeats only the partition's
- * takeover, or restarts the sequence of a partition that had no producer state.
+ * takeover, or restarts the sequence of a partition that had no producer state. Another session's marker restarts no
+ * sequence: that session ignores a claim before its marker, so it would take the broker's answer to a duplicate
+ * sequence for the append of its own batch.
  *
  * <p>A batch counts as copied only if it follows a claim, or a marker or copied batch of its own producer ID and epoch.
  * That excludes applications that forward an origin header. After a failed request, a leader change or an unexpected
