@@ -68,4 +68,19 @@ A peer also applied only its own file. With one path cut, it served a topic that
 
 ## Seeds
 
-The run of the last change is not complete yet.
+The code is that of the change for replacement sites. The run ended for lack of CPU time, at about 15 seeds per core and second, so 100,000 seeds without a violation are not reached.
+
+| Seeds | Skips or repeats | Other failures | P8 missed without IDs, counted apart; all were reported |
+|---|---|---|---|
+| About 25,600, from 0 and from 100,000 on | 0 | 6 | 23 |
+| 1,060 with repeated unclean elections | 0 | 0 | 14 |
+
+| Seed | Failure |
+|---|---|
+| 100119 | P8 was missed without a report. In a compacted topic, a site took an earlier history with the same leader epoch for its anchor, which relabelled its tail. |
+| 105536, 108735 | P8 was missed, after a loss and after a recreation, without `records_only_at_peer`. Not traced. |
+| 106651 | P8 was missed without IDs, and reported |
+| 106916 | An empty copy waited for its dark origin, because the peer's copy starts above offset 0 |
+| 5922 | `peer_unanswered` stayed beside `longer_copy_at_peer`, for records that the copy had indeed passed |
+
+The simulation has three sites, which is why it missed the loop with two peers.
