@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.sitemirror</groupId>
   <artifactId>sitemirror-parent</artifactId>
-  <version>0.2.0</version>
+  <version>0.3.0</version>
   <packaging>pom</packaging>
   <name>SiteMirror</name>
   <description>Mirrors Kafka topics and consumer positions between sites.</description>

@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.sitemirror</groupId>
     <artifactId>sitemirror-parent</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>sitemirror-client</artifactId>
   <name>SiteMirror client</name>

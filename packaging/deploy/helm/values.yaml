@@ -1,4 +1,4 @@
-# Required. Build it from deploy/Dockerfile, for example as registry.example/sitemirror:0.2.0.
+# Required. Build it from deploy/Dockerfile, for example as registry.example/sitemirror:0.3.0.
 image: ""
 imagePullSecrets: []
 # The existing ConfigMap that holds sitemirror.yaml. Running workers reload it.
