@@ -126,3 +126,11 @@ The profile is flat: idle ticks take half of the time, and no method over 4%.
 | History 610247; 515415 | [Fixed](bugs/late-translation-holds-position.md) afterwards |
 | 508169, 508578, 516276, 508607 | Repeats, or a late position. Not traced. |
 | 0 to 599, with and without the fast path | No violation in either. The final offsets differ in 60 seeds, presumably because requests draw from the scenario's random numbers, so equality is not shown for those. |
+
+In 610788, the checkpoint has the first tail shortened to the records that the group has read: `37>18` instead of the copy's `45>18`. `markLostTail` compares gaps by equality, so it takes that tail for a new one and adds `68>18`.
+`ConvertedCommit.findTailReadEnd` returns the higher of the two, 68.
+
+| Option | Result |
+|---|---|
+| `findTailReadEnd` takes the lowest of the gaps with one end and leader epoch, and so never returns a higher offset than before | The seed passes, as do the tests of `position` and `offsetsync`, except default seed 663 (`REPORTED_AGE`), which fails identically without the change. The wrong mark remains, and briefly lowers the origin's offset. |
+| Omit the mark if a gap has the same end | Not tried. Two restores of one backup also give two tails with one end, and a missing mark can skip records. |
