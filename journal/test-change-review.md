@@ -506,3 +506,44 @@ These are arguments, and none was run.
 | A deleted origin without a time limit; an application's write to a copy; a partly written file | No counterexample. The last assumes that the files of `023d4171` stay valid, as it says. |
 
 **Not reviewed:** new tests, most changes to a test that was added within its range, and the position tests from `d09af061` to `d54a2c5e`.
+
+## From `5029e5a0` to `95c506d2`, and the position tests from `d09af061` to `d54a2c5e`
+
+A model that wrote none of these changes reviewed the net differences. It ran unit tests and simulations, and only read the integration tests and the testbed.
+The verdicts are derived from the code, unless they name a run.
+
+### Changes that are not as strict
+
+| Change | What can now pass | State |
+|---|---|---|
+| `acc6eddb`: `GroupChecker` permits a rewind by a run that advances twice behind a later, stopped one | More repeats than P5 allows, after an aborted move and after any overlap during a cut. Without the exemption, at least 20 of the 1,000 default seeds fail. | **Narrowed with the code.** It replaces a skip after a trial, and the known issues list the aborted move. It remains a miss of P5. |
+| `45b15ecf`: `SurvivorSimulation` takes any partition's `longer_copy_at_peer` for the report of passed records, and waits 90 s for it | A missing or late incident, also with history IDs | Open. The default seeds pass if that problem counts only without IDs. The check without IDs is new, and stricter. |
+| `fbfa345a`: markers are at most 5.5 s late, after seed 4693 had failed with 10 s | Any defect that needs a later marker | Restored in `5e1be783`. The seed was no bug of the product: a marker outlived its coordinator's power loss, and copying stopped with a report. With an outage that outlasts the markers, seeds 0 to 999 and 4,000 to 5,999 pass. |
+| `ad23a2d0`: the simulated limit of commit connections is off in most tests | An age above a test's bound. Its author measured 8 s instead of 7 s in `SlowReplicationTest` with the limit. | The former model had no limit either. |
+| `f55ad03e`: KIP-848 members join one at a time | A failure when many start at once | A lighter load, and no changed check |
+
+### Changes that keep their limits
+
+| Change | Verdict |
+|---|---|
+| Position tests from `d09af061` to `d54a2c5e` | The expected values are equal: two constants were inlined. `CatalogPublicationTest` has intervals of 3 and 11 s instead of 15 s. |
+| `RaisedStartTest`, `TakeoverRaceTest`, `MissingCopyStatusTest`, `ReadinessTest` | Stricter |
+| `CopyTrimmerIT`, `SiteReadinessTest`, `RouteTest`, `OffsetCommitHandlerTest`, the three tests of connection limits | Each follows an intended change, and is as exact as before. |
+| `347f8ddf`: a move's cut of a whole site explains an automatic switch | It is a real site fault, and is recorded with its times. |
+| `42c9cb35`: `PeerCopyTest` holds an append back by an error, and for a shorter time | The former setup still passes. |
+| `0673fa6b`: `ResetToCopyEndIT` | It has the former assertions, and runs alone. |
+
+### The late markers of `fbfa345a` and `4fbfa2f4`
+
+**The rule "sequence 0" [lost or repeated a record](slow-markers.md#why-that-is-safe).** `LateFenceMarkerTest` passes before `fbfa345a`, failed 12 of 20 cases after it, and passes with `5e1be783`.
+The reviewer wrote that fix, so it has no independent review. Reading found no counterexample to the other rules, or to `4fbfa2f4`.
+
+### The gateway's tests without their fixes
+
+Each part of a fix was disabled in the source, several in one run.
+
+| Commit | Result |
+|---|---|
+| `aa41b199` | Its unit tests fail without the stored reset, the wait for loaded resets, the detection and the reset of a restored origin, the selection of the route's groups, and the refusal of stranded output. They passed without the propagation delay, which `5e1be783` now asserts. **They still pass** if only lost sites, and no unreachable ones, are checked for stranded output. `GatewayFaultsIT` was not run. |
+| `7b6f0ec2` | `RouteTest` and `ClientSessionTest` each fail without their part. |
+| `2f917e8d` | `LimitsTest` fails with a wrong formula. **It passes with the former constant 50,000 in `Limits.DEFAULT`,** which is the bug itself. |
