@@ -5,6 +5,7 @@ Each file records one design decision: the problem, every option with its number
 ## Results and measurements
 
 - [Targets and results](targets.md)
+- [The final comparison with 023d4171, the baseline and MirrorMaker 2](final-comparison.md)
 - [Where the main job's time goes](time-breakdown.md)
 - [All dimensions at once](load-multiples.md)
 - [Measurements that the documents had up to 5029e5a0](earlier-measurements.md)
