@@ -162,6 +162,7 @@ Each file records one design decision: the problem, every option with its number
 - [Independent check of data safety](data-safety-check.md)
 - [Independent check of the promises](independent-promise-check.md)
 - [Independent check of positions, survivors and the gateway](independent-check-positions-and-survivors.md)
+- [Independent check of P1 to P9 for release 0.3.0](final-independent-check.md)
 - [Review of the modules and packages](structure-review.md)
 - [Whether the tests can fail](test-audit.md)
 - [Tests that changed after a failure](test-changes.md)
