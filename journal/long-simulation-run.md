@@ -122,7 +122,7 @@ The profile is flat: idle ticks take half of the time, and no method over 4%.
 
 | Seeds | Result |
 |---|---|
-| History 610788 | **A skip and a false success after a restore, a raised start and a lost tail. Open.** After the second loss, `ConversionPlanner.findCorrection` marks the position as one in the first tail, whose leader epoch the restore has reused. The next commit therefore takes that whole tail as read, including its deleted records. |
+| History 610788 | A skip and a false success after a restore, a raised start and a lost tail. Fixed afterwards by the first option below. After the second loss, `ConversionPlanner.findCorrection` marks the position as one in the first tail, whose leader epoch the restore has reused. The next commit therefore takes that whole tail as read, including its deleted records. |
 | History 610247; 515415 | [Fixed](bugs/late-translation-holds-position.md) afterwards |
 | 508169, 508578, 516276, 508607 | Repeats, or a late position. Not traced. |
 | 0 to 599, with and without the fast path | No violation in either. The final offsets differ in 60 seeds, presumably because requests draw from the scenario's random numbers, so equality is not shown for those. |

@@ -4,7 +4,11 @@ import io.sitemirror.client.OriginPosition;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
@@ -113,17 +117,22 @@ public record ConvertedCommit(
         return new ConvertedCommit(divergence, exact, result);
     }
 
-    /** Returns how far the consumer has read the lost {@code tail}, or null if its gaps do not show that. */
+    /**
+     * Returns how far the consumer has read the lost {@code tail}, or null if its gaps do not show that. A restored origin
+     * reuses leader epochs, so gaps with the same end and leader epoch can be of different histories. The lowest one counts.
+     */
     public @Nullable OriginPosition findTailReadEnd(OriginGap tail) {
-        return shortenTailsToLosses()
+        Comparator<OriginPosition> offsetOrder = Comparator.comparingLong(OriginPosition::offset);
+        Map<Integer, OriginPosition> readEndsByEpoch = shortenTailsToLosses()
                 .streamGaps()
                 .filter(gap -> gap.isDivergence()
                         && gap.end().topicId().equals(tail.end().topicId())
                         && gap.end().offset() == tail.end().offset()
                         && gap.start().leaderEpoch() <= tail.start().leaderEpoch())
                 .map(OriginGap::start)
-                .max(Comparator.comparingLong(OriginPosition::offset))
-                .orElse(null);
+                .collect(Collectors.toMap(
+                        OriginPosition::leaderEpoch, start -> start, BinaryOperator.minBy(offsetOrder), TreeMap::new));
+        return readEndsByEpoch.values().stream().max(offsetOrder).orElse(null);
     }
 
     /** Returns the part of {@code loss} that none of {@code commits}, which are in its history, has read, or null. */

@@ -101,6 +101,12 @@ public class PositionSimulationTest {
         assertThat(new HistorySimulation(610_247).runEpisodes(4).violations).isEmpty();
     }
 
+    /** A restored origin reuses the leader epoch of a partly deleted tail, and then loses a second tail in that epoch. */
+    @Test
+    void secondLostTailKeepsTheDeletedRecordsOfTheFirstUnread() {
+        assertThat(new HistorySimulation(610_788).runEpisodes(4).violations).isEmpty();
+    }
+
     /** A copy reads the sync of a restored origin's records before the entry of their history ID. */
     @Test
     void unknownHistoryOfACopyPassesNoReplacedRecord() {
