@@ -89,6 +89,12 @@ public class PositionSimulationTest {
         assertThat(new PositionSimulation(402_775).runEpisodes().violations).isEmpty();
     }
 
+    /** A site that has lost a rewind from its stored state sends an outdated checkpoint before it subscribes. */
+    @Test
+    void outdatedCheckpointOfARestartedSiteIsReturned() {
+        assertThat(new PositionSimulation(663).runEpisodes().violations).isEmpty();
+    }
+
     /** After concurrent rewinds the source has two current checkpoints, and another site has passed one. */
     @Test
     void reportNamesTheTranslatedCheckpointOfASite() {

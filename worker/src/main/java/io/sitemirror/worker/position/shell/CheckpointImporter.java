@@ -16,11 +16,25 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /** Merges what other sites send, and collects the positions that the exports may have to relay or return. */
 final class CheckpointImporter {
+    /** Limits how long a return raises the checkpoint age. A site that no longer exports the position never answers. */
+    private static final long RETURN_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+    /**
+     * A site has sent an outdated checkpoint at {@code arrivalNanos}, and no current one since.
+     *
+     * @param discardedSinceNanos a time before the commit that the merge has discarded, or the maximum if there is none
+     */
+    private record PendingReturn(long arrivalNanos, long discardedSinceNanos) {}
+
+    private final Map<String, Map<TrackedPosition, PendingReturn>> pendingReturnsBySite = new HashMap<>();
+    private final ToLongFunction<String> importedNanosBySite;
     private final GroupTable table;
     private final AdvanceRunner advances;
     private final OffsetTranslator offsets;
@@ -31,7 +45,13 @@ final class CheckpointImporter {
     private Map<String, Set<TrackedPosition>> publishedReturns = Map.of();
     private boolean lookupStarted;
 
-    CheckpointImporter(GroupTable table, AdvanceRunner advances, OffsetTranslator offsets, PlanRunner planner) {
+    CheckpointImporter(
+            GroupTable table,
+            AdvanceRunner advances,
+            OffsetTranslator offsets,
+            PlanRunner planner,
+            ToLongFunction<String> importedNanosBySite) {
+        this.importedNanosBySite = importedNanosBySite;
         this.table = table;
         this.advances = advances;
         this.offsets = offsets;
@@ -61,9 +81,14 @@ final class CheckpointImporter {
             checkpoint = convertCheckpoint(group, row.partition(), entry, checkpoint, sender);
         }
         TrackedPosition position = checkpoint == null ? null : table.findOrCreatePosition(row.group(), row.partition());
-        if (checkpoint == null
-                || position == null
-                || FastPath.isKnown(group, position.index, checkpoint, !sender.equals(checkpoint.getSite()))) {
+        if (checkpoint == null || position == null) {
+            return;
+        }
+        Map<TrackedPosition, PendingReturn> pendingReturns = getPendingReturns(sender);
+        PendingReturn formerReturn = !pendingReturns.isEmpty() && sender.equals(checkpoint.getSite())
+                ? pendingReturns.remove(position)
+                : null;
+        if (FastPath.isKnown(group, position.index, checkpoint, !sender.equals(checkpoint.getSite()))) {
             return;
         }
         if (checkpoint.getLineage().generation() < group.getFacts().generation()) {
@@ -81,6 +106,7 @@ final class CheckpointImporter {
             outdatedPositions
                     .computeIfAbsent(sender, unused -> new LinkedHashSet<>())
                     .add(position);
+            pendingReturns.put(position, createPendingReturn(position, checkpoint, formerReturn));
         }
         if ((changes & GroupListener.STORE) != 0) {
             PipelineTracker.recordArrival(position, checkpoint, advanced);
@@ -100,6 +126,7 @@ final class CheckpointImporter {
 
     /** Makes the imports since the last call the results of {@link #getChangedPositions} and {@link #getPositionsToReturn}. */
     void publishChanges() {
+        pendingReturnsBySite.values().forEach(returns -> returns.keySet().removeIf(position -> position.removed));
         publishedChanges = changedPositions.isEmpty() ? Map.of() : changedPositions;
         publishedReturns = outdatedPositions.isEmpty() ? Map.of() : outdatedPositions;
         changedPositions = changedPositions.isEmpty() ? changedPositions : new LinkedHashMap<>();
@@ -116,11 +143,47 @@ final class CheckpointImporter {
         return publishedReturns.getOrDefault(site, Set.of());
     }
 
+    /** Returns whether the last checkpoint that {@code site} has sent of its own in {@code position} was outdated. */
+    boolean isReturnPending(String site, TrackedPosition position) {
+        return getPendingReturns(site).containsKey(position);
+    }
+
+    /** Returns a time before the oldest commit that {@code site} must send again after a return, or the maximum. */
+    long getOldestDiscardedNanos(String site) {
+        long nowNanos = table.clock.getNanoTime();
+        long oldestNanos = Long.MAX_VALUE;
+        for (PendingReturn pending : getPendingReturns(site).values()) {
+            if (nowNanos - pending.arrivalNanos() < RETURN_TIMEOUT_NANOS) {
+                oldestNanos = Math.min(oldestNanos, pending.discardedSinceNanos());
+            }
+        }
+        return oldestNanos;
+    }
+
     /** Returns whether a translation has begun to wait for a lookup since the last call. */
     boolean takeLookupStarted() {
         boolean started = lookupStarted;
         lookupStarted = false;
         return started;
+    }
+
+    private Map<TrackedPosition, PendingReturn> getPendingReturns(String site) {
+        return pendingReturnsBySite.computeIfAbsent(site, unused -> new LinkedHashMap<>());
+    }
+
+    private PendingReturn createPendingReturn(
+            TrackedPosition position, Checkpoint received, @Nullable PendingReturn former) {
+        boolean discarded = position.readPosition().checkpoints.stream()
+                .noneMatch(known -> known.getSite().equals(received.getSite())
+                        && known.progress()
+                                .position()
+                                .equals(received.progress().position()));
+        if (discarded && former != null && former.discardedSinceNanos() != Long.MAX_VALUE) {
+            return former;
+        }
+        return new PendingReturn(
+                table.clock.getNanoTime(),
+                discarded ? importedNanosBySite.applyAsLong(received.getSite()) : Long.MAX_VALUE);
     }
 
     private @Nullable Checkpoint convertCheckpoint(

@@ -148,7 +148,7 @@ public final class ShardEngine implements ShardReader.Target, StoredState, Excha
         converter = new ConversionRunner(table, view, advances, offsets);
         seeder = new SeedRunner(table, reachability);
         planner = new PlanRunner(table, view, advances, summary, new ReplayChecker(context.session(), table));
-        importer = new CheckpointImporter(table, advances, offsets, planner);
+        importer = new CheckpointImporter(table, advances, offsets, planner, context::getImportedNanos);
         timer = new GroupTimer(table);
         unusedGroups = new UnusedGroups(table);
         codec = new TableCodec(table);
@@ -372,7 +372,7 @@ public final class ShardEngine implements ShardReader.Target, StoredState, Excha
 
     /** Returns since when the oldest position of {@code source} lacks its translation, or the maximum. */
     public long getOldestPendingNanos(String source) {
-        return summary.getFigures(source).getOldestPendingNanos();
+        return Math.min(summary.getFigures(source).getOldestPendingNanos(), importer.getOldestDiscardedNanos(source));
     }
 
     /** Describes the position of {@link #getOldestPendingNanos} and what it waits for. */
@@ -386,7 +386,10 @@ public final class ShardEngine implements ShardReader.Target, StoredState, Excha
                                 (table.clock.getNanoTime() - entry.getValue()) / 1_000_000,
                                 OffsetPlanner.planOffset(
                                         entry.getKey().group, entry.getKey().index, view.select(entry.getKey()))))
-                .orElse("none");
+                .orElse(
+                        importer.getOldestDiscardedNanos(source) == Long.MAX_VALUE
+                                ? "none"
+                                : "an outdated checkpoint that its site must send again");
     }
 
     /** Describes the commit of {@link #getOldestUnconvertedNanos}. */

@@ -94,7 +94,13 @@ final class TableExport implements ShardExport {
         for (TrackedGroup group : table.groups.values()) {
             if (group.isIncluded() && groupFilter.test(group.getName())) {
                 queue.add(group.factsEntry);
-                queue.addAll(group.listTracked());
+                for (TrackedPosition position : group.listTracked()) {
+                    queue.add(position);
+                    // A restarted target can send an outdated checkpoint before it subscribes.
+                    if (importer.isReturnPending(target.getSite(), position)) {
+                        returnedPositions.add(position);
+                    }
+                }
             }
         }
     }
