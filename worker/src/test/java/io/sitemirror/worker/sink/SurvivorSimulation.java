@@ -410,10 +410,10 @@ final class SurvivorSimulation implements AutoCloseable {
     }
 
     /** The problem of a longer copy has no partition as its subject. */
-    private static List<String> listProblemKinds(Site site, OriginHistoryModel partition) {
+    private List<String> listProblemKinds(Site site, OriginHistoryModel partition) {
         return site.problems.getProblems().stream()
                 .filter(problem -> problem.subject().equals(ThreeSiteFixture.COPY + "-" + partition.getIndex())
-                        || problem.kind().equals(LongerCopyReporter.LONGER_COPY_AT_PEER))
+                        || (!assignsHistoryIds && problem.kind().equals(LongerCopyReporter.LONGER_COPY_AT_PEER)))
                 .map(Problem::kind)
                 .toList();
     }
