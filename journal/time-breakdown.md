@@ -96,13 +96,42 @@ The cause of the uneven shares is not traced. **P5 was missed for most of the ba
 North's return took 152 s for the same slow worker, against 42 s for the other two. It kept its share of the shards.
 
 **16 records of a transactional producer were acknowledged, and missing from North's own log after its return**, and therefore from both copies, of 205 million. They were detected when North's brokers answered again.
-The workers write to no origin, so the candidates are Kafka's recovery from the kill of all brokers, and the load's producer. It is not traced, and the brokers' logs were not kept.
+The workers write to no origin, so the candidates are Kafka's recovery from the kill of all brokers, and the load's producer. It was [a bug of Kafka](bugs/kafka-skips-markers.md).
+
+## Two more runs
+
+These had Kafka 4.2.2, because [4.4.0 lost those 16 records](bugs/kafka-skips-markers.md), and a cleaner buffer of 8 MB. They also had [a read-ahead of 128 kB](load-multiples.md), whose former 8 MB had caused the slow first writes.
+A further machine ran a gateway with its checked clients. **These changes to the machines are part of any gain over the runs above.**
+
+| | `7de20574` | `d205b70f` |
+|---|---|---|
+| Outage | 180 s | **1,800 s** |
+| **Recovery / limit** | **66 / 39 s** | **423 / 428 s** |
+| Budget used / in the busiest second | 53 / 90% | 77 / 93% |
+| Compression ratio of the backlog | 3.6 | 3.7 |
+| Workers with checkpoints within 10 s after the link's return: half / last | | 5 / 6 s |
+| Workers with copies within 2.5 s: half / last | | 376 / 424 s |
+| North's copies / checkpoints after its brokers listen, last worker | About 35 / 43 s | 54 / 63 s |
+| Checkpoint age in the worst shard: median / slowest 1% / slowest | Slowest: **45 s** | 1.0 / 25.7 / **72 s** |
+| Workers' machines in %: user / kernel / disk / withheld / idle | 23 / 20 / 0 / 19 / 38 | 20 / 20 / 0 / 15 / 45 |
+| Brokers' machines: the same | 21 / 22 / 0.5 / 16 / 40 | 21 / 22 / 0.5 / 9 / 48 |
+| Senders: encoding / waiting for the link / the target / fetches | 22 / 35 / 15 / 10 | 14 / 65 / 8 / 3 |
+| Gateway | 1,000 members exhausted its 20,000 descriptors; no result | 100 members: no skip, 7,446 repeats, no lost write, three stored at two origins |
+| Promises missed | **P5; P1's time bound** | **The same** |
+
+The long run checked 108 million writes, 204 million copies and 73 million positions. Its limit is higher than before, because the transactional producers reached 80% of their rate instead of 45%.
+
+**The link** carried 330 to 350 Mbit/s in each direction from 20 to 360 s, except for 20 s around a move of shards. The backlogs of all senders ended within 20 s of each other. One of Harbor's two workers then needed 45 s more at a low rate, which is not traced.
+
+**P5 was missed three times in the backlog**, with 37, 72 and about 20 s. In the first two, one worker of North lost 63 to 71% of its CPU. It had already given up half of its position shards, was evicted at least four times, and took shards again each time.
+Otherwise the oldest position was 4 to 8 s old. The third coincided with a broker of North that lost 72% of its CPU, as did the plain writes of over 10 s. Transactions also took over 10 s at other times. There is no control without workers.
+
+**At North's return** the slow worker was first, and the two that had its shards were last. Each used 2.5 of its 4 cores, and its position thread was saturated.
 
 ## What stands in the way
 
 | Aim | Obstacle | Measurement |
 |---|---|---|
-| Recovery within 1.15 times the limit; it is 1.3 to 1.4 | Uneven shares and their tail; the first import | A link at 45 to 68% for 120 s, and then lower; 6 to 11 idle seconds |
-| | Senders fill only 75 to 85% of the budget | They wait for the link for 42% of the time, and otherwise for the target, fetches and encoding alike |
-| P5 | A slow machine keeps its shards, and all of a worker's positions share one thread | 152 s against 42 s at one return |
-| | Ages in a long backlog | Not traced; the machines were 42 to 46% idle |
+| P5 in a backlog | A starved worker keeps a quarter of a share, and rejoins after each eviction. A position needs about [eight replicated writes](position-slow-broker.md) in a row. | 72 s; about 20 s with a starved broker |
+| P5 at a site's return | All of a worker's positions share one thread. [Parallel shards](position-load.md) were not built. | 45 and 63 s |
+| A short outage at the limit | The first import and the takeover; the tail of the slowest worker and broker | 11 s and 25 s of 66 s |
