@@ -92,5 +92,5 @@ The state of the targets for release 0.3.0. Bold results miss their target. A fi
 | `audit` and each `status` view within 5 s, with 20,000 groups and 9,000 partitions | At `933f0a7b`: `audit` **6.2 s** at first and then 4.0 to 4.4 s; the views 1.3 to 4.2 s |
 | A test runs each runbook's commands | `RunbookIT`; **it adds no fourth site** |
 | A Helm chart, a scrape configuration and paging alerts | Rendered and checked; **never run on Kubernetes** |
-| A manual of about 12,000 words | About 12,600, besides the gateway's page and the references |
+| A manual of about 12,000 words | About 12,500, besides the gateway's page and the references |
 | A [drill](operator-drill.md) from the manual alone | Completed with and without the gateway. Its ten omissions were added; **two misleading outputs remain**. |

@@ -123,10 +123,10 @@ The long run checked 108 million writes, 204 million copies and 73 million posit
 
 **The link** carried 330 to 350 Mbit/s in each direction from 20 to 360 s, except for 20 s around a move of shards. The backlogs of all senders ended within 20 s of each other. One of Harbor's two workers then needed 45 s more at a low rate, which is not traced.
 
-**P5 was missed three times in the backlog**, with 37, 72 and about 20 s. In the first two, one worker of North lost 63 to 71% of its CPU. It had already given up half of its position shards, was evicted at least four times, and took shards again each time.
+**P5 was missed three times in the backlog**, with 37, 72 and about 20 s. In the first two, one worker of North lost 63 to 71% of its CPU. It had already given up half of its position shards, and was evicted in the second.
 Otherwise the oldest position was 4 to 8 s old. The third coincided with a broker of North that lost 72% of its CPU, as did the plain writes of over 10 s. Transactions also took over 10 s at other times. There is no control without workers.
 
-**At North's return** the slow worker was first, and the two that had its shards were last. Each used 2.5 of its 4 cores, and its position thread was saturated.
+**At North's return** the slow worker was first, and the two that had its shards were last. Each used 2.5 of its 4 cores, of which its position thread had 0.7 and the collector 0.2 to 0.4.
 
 ## What stands in the way
 
