@@ -31,8 +31,9 @@ The load is far below the benchmark's, so these runs say nothing about P5 and P6
 | 5 | `46fcdf73` | 34 | 71 | 10 | 75%, 7 of 429 | **1 of P1: finding 14** |
 | 6 | `f130d86b` | 29 | 64 | 17 | 87%, 32 of 399 | **1 of P5 and 1 of P9: a false rewind.** 4 of P2, which are one record that the origin itself holds twice. |
 | 7 | `f130d86b` | 26 | 67 | 17 | 86%, 31 of 420 | **1 of P9: a false rewind** |
+| 8 and 9 | `c7a78ea5` | 51 | 140 | 17 | 78%, none | None in seed 8. **2 of P5, 3 of P8 and 1 of P9** in seed 9. |
 
-Seeds 6 and 7 ran at the same time, beside the reproductions, so their cores were at times saturated. They are the last check:
+Seeds 6 and 7 ran at the same time, beside the reproductions, so their cores were at times saturated:
 
 | | Checked in seeds 6 and 7 | Violations | Worst value |
 |---|---|---|---|
@@ -51,6 +52,24 @@ In seed 6, an `assign()` group's offset at the site that it had left fell from 4
 In seed 7, a KIP-848 group's fell from 178 to 122, with 2.5 s for 6.4 s. Nothing was skipped. The cause is inferred from the commits and the reported problem, not traced in the workers.
 
 Gateway consumers paused for up to 27 s when faults overlapped.
+
+### The last check
+
+Seeds 8 and 9 ran the code of the release. They had no loss, duplicate or skip.
+
+| | Checked | Reports | |
+|---|---|---|---|
+| P1 | 30,885 direct and 5,875 gateway writes | 0 | |
+| P2 | 71,789 copied records | 0 | |
+| P3 | 229,367 reads | 0 | |
+| P4 | 131,625 sampled positions, 1,029 starts, 74,620 gateway deliveries | 0 | |
+| P5 | 91,925 positions, at most 7.0 s old; 1,008 repeats at gateways | **2** | Two groups repeated 13 s of records, against a bound of 11 s, after a gateway was frozen for 14 s. Their commits were probably blocked. |
+| P6 | 337,259 windows, at most 73% of the budget | 0 | |
+| P7 | 61,770 expected records | 0 | |
+| P8 | 7,676 records of a lost site, 845 of them filled in | **3** | Three partitions at Harbor, whose brokers and workers had been down, were still filling when the wait of 72 s ended. `/ready` was never 200. They completed after the origin's return. |
+| P9 | 4,474 answers, 256 starts after "ready", 25 runs of `verify` | **1** | `status` gave an age of 0.9 s for a position that was 3.1 s old, while a worker of its source was killed. Not traced. |
+
+Gateway consumers paused for up to 44 s while East was dark and Harbor had no worker.
 
 ## Searches
 

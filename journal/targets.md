@@ -7,10 +7,11 @@ The state of the targets for release 0.3.0. Bold results miss their target. A fi
 
 | Target | Result |
 |---|---|
-| [The independent check](final-independent-check.md) of P1 to P9 | At `f130d86b`: no loss, duplicate or skip; **one violation of P5 and two of P9**, after false rewinds. Of its 14 findings, nine are fixed, **four are open**, and one is a client's bug. |
+| [The independent check](final-independent-check.md) of P1 to P9 | At `c7a78ea5`: no loss, duplicate or skip; **two reports of P5, three of P8 and one of P9**. Of its 14 findings, nine are fixed, **four are open**, and one is a client's bug. |
 | [A review](test-change-review.md) of the changed checks | It found a loss and a duplicate in a new fence rule, fixed in `5e1be783`. **One oracle is looser**: it permits the rewind that overrides a trial. |
-| `upgrade-test` from `023d4171` | Seed 7102 held P1 to P7 at `3b362f21`. Seed 7101 was ended by a timeout of its shell. **One run before `53863273` reset a deleted group to 0**, which is not traced. |
-| `chaos` with 12 faults, seed 6102, at `933f0a7b` | **P5 was missed with 27 s**, in [consecutive takeovers](bugs/consecutive-takeovers.md) on saturated cores. Its automatic switch was right. |
+| `upgrade-test` from `023d4171` | P1 to P7 held with seed 7103 at `a3435bd8`, and with 7102 at `3b362f21`. Seed 7101 was ended by a timeout of its shell. **One run before `53863273` reset a deleted group to 0**, which is not traced. |
+| `demo` from a fresh clone of `a3435bd8` | P1 to P8 held |
+| `chaos` with 12 faults, seed 6102, at `a3435bd8` | **P5 was missed with 21.6 s**, beside a build, while worker and broker faults overlapped at all three sites. At `933f0a7b` it had 27 s, in [consecutive takeovers](bugs/consecutive-takeovers.md). The other promises held, and P8 was not exercised. |
 | 21 reproductions for records, access, deployments, survivors and verdicts | All exited with 0 at `933f0a7b`. **They were not run again.** |
 | The 60 reproductions of earlier bugs | **40 ran at `933f0a7b`, and 33 exited with 0.** At `53863273`, 50 of 60 did. |
 
