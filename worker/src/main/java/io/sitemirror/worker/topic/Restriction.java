@@ -8,7 +8,8 @@ import org.apache.commons.lang3.math.NumberUtils;
  * The state of an origin topic's ACLs. It travels among the topic's configs, so a target stores it together with its
  * decision on who may read the copy. No site sends records to a target that has stored an earlier {@code timeMs}.
  *
- * @param timeMs when a principal last lost its access to the topic, by the origin's clock; 0 if none has
+ * @param timeMs when the origin first listed the topic, or a principal last lost its access to it, by the origin's clock; 0
+ *     without an authorizer
  * @param aclDigest identifies the policy and the ACLs that the origin has examined; empty without an authorizer
  */
 public record Restriction(long timeMs, String aclDigest) {

@@ -5,6 +5,7 @@ import io.sitemirror.worker.config.ReplicationConfig;
 import io.sitemirror.worker.status.Problem;
 import io.sitemirror.worker.topic.AclPolicy;
 import io.sitemirror.worker.topic.OriginTopic;
+import io.sitemirror.worker.topic.Restriction;
 import io.sitemirror.worker.topic.TopicAccess;
 import io.sitemirror.worker.topic.admin.BrokerSettings;
 import io.sitemirror.worker.topic.catalog.CatalogEntry;
@@ -90,6 +91,14 @@ final class CopyAdmission {
             return Optional.empty();
         }
         SiteExports originExports = exports.get(origin.site());
+        if (hasEndedExport(origin, originExports)) {
+            return wasWithheld(origin, false)
+                    ? Optional.of(createProblem(
+                            origin,
+                            "the copy was withheld when site " + origin.site() + " stopped exporting the topic.",
+                            "If nobody needs its last records here, delete the other sites' copies."))
+                    : Optional.empty();
+        }
         if (originExports == null || originExports.aclsUnreadable()) {
             // An origin that reports its policy has read its ACLs, and only failed to send them in this cycle.
             return (originExports != null && originExports.aclPolicy() == AclPolicy.UNKNOWN)
@@ -135,6 +144,17 @@ final class CopyAdmission {
                     "Resolve acl_default_unknown there."));
         }
         return Optional.of(describeDisclosure(origin, readers, acls.policy()));
+    }
+
+    /** Returns whether the origin's current ACLs say nothing about a known topic, because they may have been deleted with it. */
+    private boolean hasEndedExport(OriginTopic origin, @Nullable SiteExports originExports) {
+        return originExports != null
+                && !originExports.topics().containsKey(origin.name())
+                && (originExports.aclPolicy() != AclPolicy.NO_AUTHORIZER
+                        || !Restriction.fromConfigs(origin.configs())
+                                .aclDigest()
+                                .isEmpty())
+                && context.store().getState().getCopy(getCopyName(origin)) != null;
     }
 
     private Set<String> findAdditionalReaders(OriginTopic origin, TopicAccess originAccess) {

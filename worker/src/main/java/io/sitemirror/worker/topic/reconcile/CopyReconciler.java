@@ -25,6 +25,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.InterruptException;
@@ -82,7 +83,7 @@ final class CopyReconciler {
                                 .containsKey(relayed.origin().name())
                         || !relayed.deleted())
                 .forEach(relayed -> addRelayedTopic(relayed, expectedCopies));
-        Set<String> unprotectedNames = findUnprotectedCopies(expectedCopies, findRefusal);
+        Set<String> unprotectedNames = findUnprotectedCopies(expectedCopies, relayedTopics, findRefusal);
         Set<String> deferredNames = new HashSet<>(adoptCopies(expectedCopies));
         deferredNames.addAll(unprotectedNames);
         CatalogState state = context.store().getState();
@@ -104,7 +105,7 @@ final class CopyReconciler {
                     ? inspectTopic(local, expected.origin())
                     : null;
             if (stored == null && deferredNames.contains(name)) {
-                entries.add(Copy.createReservation(expected.origin(), true));
+                entries.add(Copy.createReservation(expected.origin(), expected.exported()));
             } else if (stored != null && !expected.exported()) {
                 logUnlimitedOrphan(stored);
                 entries.add(setCompactionPaused(
@@ -168,18 +169,24 @@ final class CopyReconciler {
         }
     }
 
-    /** Reports and returns the names of the copies that may receive no records. */
+    /** Returns the names of the copies that may receive no records, and reports those for which a site offers any. */
     private Set<String> findUnprotectedCopies(
-            Map<String, ExpectedCopy> expectedCopies, Function<OriginTopic, Optional<Problem>> findRefusal) {
+            Map<String, ExpectedCopy> expectedCopies,
+            List<RelayedTopic> relayedTopics,
+            Function<OriginTopic, Optional<Problem>> findRefusal) {
+        Set<String> relayedNames = relayedTopics.stream()
+                .map(relayed -> OriginPartition.getRemoteTopicName(
+                        relayed.origin().site(), relayed.origin().name()))
+                .collect(Collectors.toSet());
         Set<String> names = new HashSet<>();
-        expectedCopies.forEach((name, expected) -> {
-            if (expected.exported()) {
-                findRefusal.apply(expected.origin()).ifPresent(problem -> {
+        expectedCopies.forEach((name, expected) -> findRefusal
+                .apply(expected.origin())
+                .ifPresent(problem -> {
                     names.add(name);
-                    context.problems().report(problem.kind(), problem.subject(), problem.cause(), problem.fix());
-                });
-            }
-        });
+                    if (expected.exported() || relayedNames.contains(name)) {
+                        context.problems().report(problem.kind(), problem.subject(), problem.cause(), problem.fix());
+                    }
+                }));
         return names;
     }
 

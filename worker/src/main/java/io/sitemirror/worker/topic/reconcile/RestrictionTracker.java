@@ -36,7 +36,8 @@ final class RestrictionTracker {
         }
         String digest = digestsByTopic.computeIfAbsent(topic, name -> Restriction.computeDigest(current, name));
         if (stored == null) {
-            return new Restriction(0, digest);
+            // A former topic of this name may have been restricted, and its records share the copy.
+            return new Restriction(digest.isEmpty() ? 0 : System.currentTimeMillis(), digest);
         }
         if (stored.aclDigest().equals(digest)) {
             return stored;

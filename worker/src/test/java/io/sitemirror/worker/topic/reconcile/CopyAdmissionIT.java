@@ -9,16 +9,19 @@ import static org.apache.kafka.common.resource.ResourceType.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.kafka.KafkaEventLoop;
 import io.sitemirror.worker.kafka.metadata.BrokerSettingsReader;
 import io.sitemirror.worker.source.SettingsVerifier;
 import io.sitemirror.worker.status.Problem;
 import io.sitemirror.worker.testing.TestConfigs;
 import io.sitemirror.worker.topic.AclPolicy;
+import io.sitemirror.worker.topic.AppliedSettings;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.Restriction;
 import io.sitemirror.worker.topic.admin.BrokerSettings;
+import io.sitemirror.worker.topic.export.RelayedTopics.RelayedTopic;
 import io.sitemirror.worker.topic.export.SiteExports;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
@@ -42,6 +45,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Which records leave a site or reach a copy under default settings. The broker allows everyone by default. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -50,6 +55,7 @@ class CopyAdmissionIT {
 
     @BeforeEach
     void resetConfig() {
+        harbor.relayedTopics.clear();
         harbor.config.set(TestConfigs.createThreeSites(""));
     }
 
@@ -140,6 +146,70 @@ class CopyAdmissionIT {
 
         assertThat(describeAcls()).contains(denial);
         assertThat(harbor.getCatalog().remoteTopics().get("north.reviews").aclsMissing())
+                .isFalse();
+    }
+
+    /** The deletion of a topic's ACLs together with the topic opens its name to everyone. */
+    @ParameterizedTest
+    @CsvSource({"deleted, true", "deleted, false", "lost, true", "lost, false"})
+    void withheldCopyStaysWithheldAfterItsExportHasEnded(String originState, boolean created) {
+        String name = "payments-" + originState + "-" + created;
+        String copy = "north." + name;
+        Function<String, MirrorConfig> createConfig = originState.equals("lost")
+                ? ReconcilerFixture::createConfigWithLostNorth
+                : TestConfigs::createThreeSites;
+        grantLocally(copy, "analyst");
+        if (created) {
+            exportTopic(name, AclPolicy.ALLOW_BY_DEFAULT);
+            waitForCopying(copy);
+        }
+        OriginTopic origin =
+                exportTopic(name, AclPolicy.ALLOW_BY_DEFAULT, createAcl(TOPIC, name, "clerk", ALLOW, READ));
+        waitForRefusal(copy, "User:analyst");
+
+        harbor.config.set(createConfig.apply(""));
+        exportTopic("unrelated", AclPolicy.ALLOW_BY_DEFAULT);
+        harbor.exports.keySet().retainAll(harbor.config.get().sites().keySet());
+        harbor.runCyclesUntil(() -> {});
+        assertThat(harbor.findProblems(copy))
+                .as("problems while no peer has the copy")
+                .isEmpty();
+        harbor.relayedTopics.add(new RelayedTopic(origin, "east", false, originState.equals("deleted")));
+        harbor.clockOffset = harbor.clockOffset.plusSeconds(7);
+        for (int cycleIndex = 0; cycleIndex < 3; cycleIndex++) {
+            harbor.replaceLeader();
+            harbor.runCyclesUntil(() -> {});
+            assertThat(harbor.store.getState().getCopy(copy).topic().aclsMissing())
+                    .isTrue();
+        }
+        assertThat(harbor.findProblems(copy)).extracting(Problem::kind).containsExactly("copy_awaits_acls");
+
+        harbor.config.set(createConfig.apply("replication: {acl-exempt-topics: [" + name + "]}"));
+        harbor.runCyclesUntil(
+                () -> assertThat(harbor.store.getState().getCopy(copy).topic().aclsMissing())
+                        .isFalse());
+    }
+
+    /** A target that has missed both events must not get the former topic's records from a peer. */
+    @Test
+    void recreationDoesNotUndoARestriction() {
+        grantLocally("claims", "clerk");
+        grantLocally("claims", "analyst");
+        harbor.createTopic("claims", 1);
+        Restriction first = waitForRestriction("claims", "");
+        getResult(harbor.admin
+                .deleteAcls(List.of(
+                        createAcl(TOPIC, "claims", "analyst", ALLOW, READ).toFilter()))
+                .all());
+        waitForRestriction("claims", first.aclDigest());
+        harbor.deleteTopic("claims");
+        Uuid topicId = harbor.createTopic("claims", 1);
+        harbor.runCyclesUntil(
+                () -> assertThat(harbor.getCatalog().exportedTopics().get("claims"))
+                        .isNotNull()
+                        .returns(topicId, OriginTopic::topicId));
+        assertThat(new AppliedSettings(first.timeMs(), false)
+                        .admitsRecords(harbor.getCatalog().exportedTopics().get("claims"), false))
                 .isFalse();
     }
 

@@ -45,6 +45,13 @@ import org.apache.kafka.common.serialization.StringSerializer;
 /** One broker with an authorizer as the site {@code harbor}, whose reconciliation cycles the test runs itself. */
 final class ReconcilerFixture implements AutoCloseable {
     static final Duration TIMEOUT = Duration.ofSeconds(60);
+    private static final String SITES_WITHOUT_NORTH = """
+            sites:
+              east: {bootstrap.servers: "127.0.0.1:2", workers: "127.0.0.1:12"}
+              harbor: {bootstrap.servers: "127.0.0.1:3", workers: "127.0.0.1:13"}
+            lost-sites: [north]
+            tls: {enabled: false}
+            """;
     private static final Map<String, String> BROKER_CONFIGS = Map.ofEntries(
             Map.entry("authorizer.class.name", "org.apache.kafka.metadata.authorizer.StandardAuthorizer"),
             Map.entry("create.topic.policy.class.name", RestrictiveTopicPolicy.class.getName()),
@@ -97,6 +104,10 @@ final class ReconcilerFixture implements AutoCloseable {
 
     ReconcilerFixture() {
         assertThat(store.getIdentity()).succeedsWithin(TIMEOUT);
+    }
+
+    static MirrorConfig createConfigWithLostNorth(String additionalYaml) {
+        return TestConfigs.parse(SITES_WITHOUT_NORTH + additionalYaml, "harbor");
     }
 
     CatalogStore startStore(String site, ObservableValue<MirrorConfig> storeConfig) {
