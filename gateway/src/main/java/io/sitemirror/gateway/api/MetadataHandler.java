@@ -7,6 +7,7 @@ import io.sitemirror.gateway.log.PartitionLog;
 import io.sitemirror.gateway.numbering.Namespace;
 import io.sitemirror.gateway.numbering.VirtualNodes;
 import io.sitemirror.gateway.transport.Request;
+import io.sitemirror.worker.route.SiteSlots;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -180,7 +181,12 @@ final class MetadataHandler {
         if (partitions.isEmpty()) {
             return merged.setErrorCode(errorIfEmpty.code());
         }
-        for (int index = 0; index <= partitions.lastKey(); index++) {
+        // An assign() consumer keeps its partitions, so each origin that can still appear needs its placeholder now.
+        SiteSlots slots = context.getNamespace().getSlots();
+        int lastIndex = context.role() == ListenerRole.CONSUMERS
+                ? slots.toVirtualPartition(slots.slotCount() - 1, slots.getOriginPartition(partitions.lastKey()))
+                : partitions.lastKey();
+        for (int index = 0; index <= lastIndex; index++) {
             MetadataResponsePartition partition = partitions.get(index);
             merged.partitions().add((partition == null ? createPlaceholder() : partition).setPartitionIndex(index));
         }

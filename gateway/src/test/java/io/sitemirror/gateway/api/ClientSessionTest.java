@@ -96,8 +96,19 @@ class ClientSessionTest {
         assertThat(metadata.topics())
                 .singleElement()
                 .satisfies(topic -> assertThat(topic.partitions())
-                        .hasSize(2)
-                        .allMatch(partition -> partition.leaderId() % 100_000 == 16 && partition.leaderEpoch() == -1));
+                        .allMatch(partition -> partition.leaderEpoch() == -1)
+                        .extracting(partition -> partition.leaderId() % 100_000)
+                        .containsExactly(16, 16, 0, 0, 0, 0, 0));
+    }
+
+    @Test
+    void metadataListsEverySlotOfTheLastPartitionOnlyToConsumers() throws Exception {
+        MetadataResponseData metadata = callSession(session, SampleRequests.createMetadata("orders"), 12);
+        assertThat(metadata.topics().find("orders").partitions())
+                .hasSize(SimulatedSite.ROUTE.slots().slotCount());
+
+        metadata = callSession(producerSession, SampleRequests.createMetadata("orders"), 12);
+        assertThat(metadata.topics().find("orders").partitions()).hasSize(1);
     }
 
     @Test
