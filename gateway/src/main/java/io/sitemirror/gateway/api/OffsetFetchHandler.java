@@ -116,7 +116,8 @@ final class OffsetFetchHandler {
             boolean ranElsewhere = handover.hasRunElsewhere(body.groupId());
             // The group's last commits and rewinds before the switch must have arrived.
             GroupStartQuery.Builder query = resolver.createQuery(body.groupId(), ranElsewhere)
-                    .setMaxAgeMs(context.site().getAgeMs());
+                    .setMaxAgeMs(context.site().getAgeMs())
+                    .setSeedsNewOrigins(true);
             var starts = resolver.resolveStarts(request.header().clientId(), query, logs.values(), commits);
 
             starts.replaceAll(

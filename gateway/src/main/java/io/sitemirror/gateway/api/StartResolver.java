@@ -186,7 +186,7 @@ final class StartResolver {
                 .setGenerationIdOrMemberEpoch(Integer.MAX_VALUE)
                 .setTopics(partitions.listTopics((name, items) ->
                         new OffsetCommitRequestTopic().setName(name).setPartitions(items)));
-        if (probe.topics().isEmpty() || context.route().generation() == 1) {
+        if (probe.topics().isEmpty()) {
             return completedFuture(false);
         }
         return context.broker()

@@ -51,6 +51,15 @@ class OffsetFetchHandlerTest extends GroupScenario {
     }
 
     @Test
+    void onlyAStartingConsumerHasNewOriginsSeeded() throws Exception {
+        fetchPosition();
+        assertThat(site.lastQuery.getSeedsNewOrigins()).isTrue();
+
+        commitPosition(toPosition(105));
+        assertThat(site.lastQuery.getSeedsNewOrigins()).isFalse();
+    }
+
+    @Test
     void addedPartitionWaitsForItsSeed() throws Exception {
         site.startEditor = start -> {
             start.setPendingCause("it may be new");

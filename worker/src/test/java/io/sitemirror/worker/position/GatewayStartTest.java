@@ -119,6 +119,29 @@ class GatewayStartTest extends PositionScenario {
     }
 
     @Test
+    void originThatIsNewToAGroupIsSeededInAllItsPartitions() {
+        TopicCatalog catalog = harbor.catalog.get();
+        OriginTopic origin = new OriginTopic("east", "orders", new Uuid(3, 3), 2, Map.of());
+        Map<String, RemoteTopic> copies = new HashMap<>(catalog.remoteTopics());
+        copies.put("east.orders", new RemoteTopic(origin, "east.orders", origin.topicId(), 2, 1 << 20, true));
+        harbor.catalog.set(new TopicCatalog(true, catalog.exportedTopics(), copies, Map.of()));
+        mesh.advanceSeconds(30);
+        harbor.joinGroup("shipping", List.of(ORIGIN));
+        harbor.commitPosition("shipping", ORIGIN, 300);
+        mesh.advanceSeconds(2);
+        query.setGroup("shipping").setMaySeed(true).getTopicsBuilder(0).setName("east.orders");
+        fetchStart();
+        mesh.advanceSeconds(2);
+        assertThat(fetchStart().getCommittedOffset()).isEqualTo(-1);
+
+        query.setSeedsNewOrigins(true);
+        assertThat(fetchStart().getPendingCause()).isNotEmpty();
+        mesh.advanceSeconds(2);
+        query.setSeedsNewOrigins(false).getTopicsBuilder(0).setPartitions(0, 1);
+        assertThat(fetchStart().getCommittedOffset()).isNotNegative();
+    }
+
+    @Test
     void waitsForTheCheckpointsOfASiteUntilThatIsUnreachable() {
         mesh.cutLink(north, harbor);
         mesh.cutLink(north, east);

@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +38,9 @@ record StartDescriber(
             commands.seedPartitions(query.getGroup(), listMirroredPartitions(query));
         }
         TrackedGroup group = mirrored ? table.groups.get(query.getGroup()) : null;
+        if (group != null && query.getMaySeed() && query.getSeedsNewOrigins()) {
+            commands.seedPartitions(query.getGroup(), listNewOriginPartitions(group, query));
+        }
         GroupStart.Builder result = GroupStart.newBuilder().setRanElsewhere(ranElsewhere);
         for (GroupStartQuery.Topic topic : query.getTopicsList()) {
             for (int index : topic.getPartitionsList()) {
@@ -73,6 +78,29 @@ record StartDescriber(
                         topic.getPartitionsList().stream().map(index -> new TopicPartition(topic.getName(), index)))
                 .filter(table.getScope()::includesPartition)
                 .toList();
+    }
+
+    /**
+     * Returns all partitions of each queried topic in which the group has no offset, if it has one in another origin of that
+     * name. After the group's first commit in the topic, nothing else would show that its other partitions are unread.
+     */
+    private List<TopicPartition> listNewOriginPartitions(TrackedGroup group, GroupStartQuery query) {
+        MirrorScope scope = table.getScope();
+        Set<String> committedTopics = listCommittedTopics(group);
+        return query.getTopicsList().stream()
+                .map(GroupStartQuery.Topic::getName)
+                .filter(name -> !committedTopics.contains(name)
+                        && scope.listPossibleNamesakes(name).stream().anyMatch(committedTopics::contains))
+                .flatMap(name -> IntStream.range(0, scope.countPartitions(name))
+                        .mapToObj(index -> new TopicPartition(name, index)))
+                .toList();
+    }
+
+    private static Set<String> listCommittedTopics(TrackedGroup group) {
+        return group.readPositions().stream()
+                .filter(Position::hasOffset)
+                .map(position -> position.partition.topic())
+                .collect(Collectors.toCollection(TreeSet::new));
     }
 
     /** Returns whether this shard has all commits of {@code site} that are older than {@code maxAgeMs}. */
@@ -135,17 +163,13 @@ record StartDescriber(
     private void describeOtherPartitions(TrackedGroup group, GroupStart.Builder result) {
         String site = table.getScope().site();
         boolean suspended = group.isSuspended(view.getCurrentTimeMs());
-        Set<String> committedTopics = new TreeSet<>();
         for (Position position : group.readPositions()) {
-            if (position.hasOffset()) {
-                committedTopics.add(position.partition.topic());
-            }
             if (!suspended
                     && position.checkpoints.stream()
                             .anyMatch(checkpoint -> !checkpoint.getSite().equals(site))) {
                 result.setRanElsewhere(true);
             }
         }
-        result.addAllCommittedTopics(committedTopics);
+        result.addAllCommittedTopics(listCommittedTopics(group));
     }
 }
