@@ -5,15 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sitemirror.worker.kafka.fetch.LogCursor;
 import io.sitemirror.worker.kafka.fetch.LogListener;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
+import io.sitemirror.worker.kafka.produce.AppendListener;
 import io.sitemirror.worker.kafka.produce.PartitionAppender;
 import io.sitemirror.worker.kafka.produce.ProduceClient;
 import io.sitemirror.worker.sink.status.PartitionProblems;
 import io.sitemirror.worker.testing.FaultyBatchReader;
 import io.sitemirror.worker.testing.ForwardingLogReader;
+import io.sitemirror.worker.topic.CopyRequirements;
 import java.lang.reflect.Proxy;
 import java.util.function.UnaryOperator;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicIdPartition;
+import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -78,6 +81,48 @@ class SinkFaultTest extends SinkScenario {
         copyRecords(2);
 
         assertThat(fixture.problems.getProblems()).isEmpty();
+    }
+
+    @Test
+    void exceptionAfterAnUnknownOutcomeDoesNotEndTheWorker() {
+        fixture.contextDecorator = context -> new SinkContext(
+                context.scheduler(),
+                interceptResults(ProduceClient.class, context.producer(), "createAppender", this::injectUnknownOutcome),
+                context.transactions(),
+                context.reader(),
+                context.feed(),
+                context.peers(),
+                context.copies(),
+                context.syncs(),
+                interceptResults(CopyRequirements.class, context.requirements(), "requireBatchSize", unused -> {
+                    throw new IllegalStateException(FaultyBatchReader.MESSAGE);
+                }),
+                context.prefixAuditor(),
+                context.membership(),
+                context.problems());
+        fixture.startOwner();
+        copyRecords(1);
+
+        faulty = true;
+        copyRecords(1);
+
+        assertThat(faulty).isFalse();
+    }
+
+    /** The next append fails with an error that the writer passes to {@link CopyRequirements}. */
+    private Object injectUnknownOutcome(Object appender) {
+        return Proxy.newProxyInstance(
+                PartitionAppender.class.getClassLoader(),
+                new Class<?>[] {PartitionAppender.class},
+                (proxy, method, arguments) -> {
+                    if (!faulty || !method.getName().equals("append")) {
+                        return method.invoke(appender, arguments);
+                    }
+                    faulty = false;
+                    AppendListener listener = (AppendListener) arguments[arguments.length - 1];
+                    fixture.simulation.execute(() -> listener.onOutcomeUnknown(new RecordTooLargeException()));
+                    return null;
+                });
     }
 
     private Object injectAppendFault(Object result) {

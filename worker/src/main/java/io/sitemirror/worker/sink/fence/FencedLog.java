@@ -332,6 +332,10 @@ public final class FencedLog implements AppendListener {
 
     @Override
     public void onOutcomeUnknown(KafkaException error) {
+        scope.boundary().runTask(() -> handleUnknownOutcome(error));
+    }
+
+    private void handleUnknownOutcome(KafkaException error) {
         if (!closed) {
             outcomeUnknown = true;
             verificationRequired = true;
