@@ -134,7 +134,9 @@ final class UpstreamSelector implements PeerSearch.Listener {
                 context, queue, problems, settings, scopes, () -> createRequest(Verdict.NONE, null, null), guard);
         currentPeriods = new CurrentPeriods(context.peers(), queue.getOrigin());
         nextRelayNanos = context.scheduler().getNanoTime();
-        nextSearchNanos = context.scheduler().getNanoTime();
+        nextSearchNanos = nextRelayNanos;
+        searchNanos = nextRelayNanos;
+        idleSinceNanos = nextRelayNanos;
     }
 
     /** Returns the peer that is known to hold records which this copy lacks and the origin does not serve, or null. */
@@ -435,7 +437,8 @@ final class UpstreamSelector implements PeerSearch.Listener {
     /** Without a later write, no new leader epoch shows that the origin has lost a tail which this copy never received. */
     private boolean isTailCheckDue() {
         long nowNanos = context.scheduler().getNanoTime();
-        if (!tailUnchecked) {
+        // The request tells the peer that the origin has accepted the position.
+        if (!tailUnchecked || queue.getCopiedPosition() == null || !isServedByOrigin()) {
             return false;
         }
         if (idleOffset != queue.getCopiedOffset()) {

@@ -251,17 +251,20 @@ final class CopyReader implements LogCursor, LogListener {
         return laterHistory.lostEntries().stream().anyMatch(entry -> entry.id() == history.getHeadId());
     }
 
-    /** If the target waits at a new leader epoch, only the records of earlier epochs count. */
+    /** Only the records before the origin's start count, or those of earlier epochs if the target waits at a new leader epoch. */
     private boolean mayBeLost(OriginPosition queuedEnd) {
         OriginState origin = request.origin();
+        OriginPosition start = origin.start();
         if (!queuedEnd.topicId().equals(request.position().topicId())) {
-            OriginPosition start = origin.start();
             return start != null
                     && (queuedEnd.topicId().equals(start.topicId())
                             ? start.offset() > 0
                             : !queuedEnd.topicId().equals(origin.newTopicId()));
         }
-        return queuedEnd.offset() > request.position().offset()
+        long lostEndOffset = start != null && start.topicId().equals(queuedEnd.topicId())
+                ? Math.min(start.offset(), queuedEnd.offset())
+                : queuedEnd.offset();
+        return lostEndOffset > request.position().offset()
                 && (origin.successor() == null
                         || queuedEnd.leaderEpoch() < origin.successor().leaderEpoch());
     }

@@ -7,13 +7,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class AppendSchedulerTest {
-    private final ManualScheduler clock = new ManualScheduler();
+    private final ManualScheduler clock = new ManualScheduler(new Random(1));
     private final AppendScheduler scheduler = new AppendScheduler(clock);
 
     @Test

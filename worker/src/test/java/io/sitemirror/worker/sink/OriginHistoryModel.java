@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 
@@ -74,7 +75,7 @@ final class OriginHistoryModel {
     /** The records that the cleaner of a copy has removed. */
     private final BitSet supersededNumbers = new BitSet();
 
-    private final Map<String, Copy> copiesBySite = new HashMap<>();
+    private final Map<Uuid, Copy> copiesByTopicId = new HashMap<>();
     private final ThreeSiteFixture sites;
     private final int partition;
 
@@ -283,7 +284,7 @@ final class OriginHistoryModel {
                 || deletedNumbers.contains(number)
                 || supersededNumbers.get(number)
                 || (!history.contains(number)
-                        && copiesBySite.values().stream().anyMatch(copy -> copy.removedNumbers.get(number)));
+                        && copiesByTopicId.values().stream().anyMatch(copy -> copy.removedNumbers.get(number)));
     }
 
     /** Follows the deletion or recreation of the origin topic. */
@@ -347,7 +348,7 @@ final class OriginHistoryModel {
     }
 
     private Copy readCopy(ThreeSiteFixture.Site site) {
-        Copy copy = copiesBySite.computeIfAbsent(site.name, unused -> new Copy());
+        Copy copy = copiesByTopicId.computeIfAbsent(site.getLog(partition).getTopicId(), unused -> new Copy());
         for (LogBatch batch : site.getLog(partition).getBatches(copy.nextOffset, Integer.MAX_VALUE)) {
             // A batch without a producer ID is another application's.
             if (batch.producerId() >= 0) {

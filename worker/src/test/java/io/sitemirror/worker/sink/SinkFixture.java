@@ -64,7 +64,7 @@ final class SinkFixture {
     private int workerCount;
 
     SinkFixture(Random random, int partitionCount, int shardCount) {
-        this(new ManualScheduler(), random, partitionCount, shardCount);
+        this(new ManualScheduler(random), random, partitionCount, shardCount);
     }
 
     SinkFixture(ManualScheduler simulation, Random random, int partitionCount, int shardCount) {

@@ -473,7 +473,7 @@ final class SurvivorSimulation implements AutoCloseable {
 
     private void trace(String event) {
         if (TRACE) {
-            System.out.printf("%.3f %s%n", sites.simulation.getNanoTime() / 1e9, event);
+            System.out.printf("%.3f %s%n", sites.simulation.getElapsedNanos() / 1e9, event);
         }
     }
 }

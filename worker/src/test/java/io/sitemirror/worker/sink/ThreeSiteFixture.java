@@ -55,8 +55,8 @@ final class ThreeSiteFixture implements AutoCloseable {
     private static final int WORKER_COUNT = 2;
     private static final MirrorConfig CONFIG = TestConfigs.createThreeSites("");
 
-    final ManualScheduler simulation = new ManualScheduler();
-    final SimulatedNetwork network = new SimulatedNetwork(simulation);
+    final ManualScheduler simulation;
+    final SimulatedNetwork network;
     final Site north;
     final Site east;
     final Site harbor;
@@ -72,6 +72,8 @@ final class ThreeSiteFixture implements AutoCloseable {
         this.random = random;
         this.partitionCount = partitionCount;
         this.cleanupPolicy = cleanupPolicy;
+        simulation = new ManualScheduler(random);
+        network = new SimulatedNetwork(simulation);
         network.setDelay("north", "harbor", Duration.ofMillis(45));
         network.setDelay("east", "harbor", Duration.ofMillis(45));
         north = new Site("north");
@@ -153,7 +155,7 @@ final class ThreeSiteFixture implements AutoCloseable {
         final ProblemRegistry problems = new ProblemRegistry();
         final SimulatedSettingsReader.Settings brokerSettings = new SimulatedSettingsReader.Settings();
         final Worker[] workers;
-        private final long createdMs = simulation.getCurrentTimeMillis();
+        private long createdMs = simulation.getCurrentTimeMillis();
         private int generation;
 
         Site(String name) {
@@ -182,6 +184,17 @@ final class ThreeSiteFixture implements AutoCloseable {
         /** Updates the catalog as after the move of North to {@code lost-sites}. */
         void declareOriginLost() {
             setCopy(catalog.get().remoteTopics().get(COPY).origin(), false);
+        }
+
+        /** Deletes the copy, and creates an empty one for the last known state of the origin. */
+        void recreateCopy() {
+            RemoteTopic copy = catalog.get().remoteTopics().get(COPY);
+            catalog.set(new TopicCatalog(true, Map.of(), Map.of(), Map.of()));
+            cluster.deleteTopic(COPY);
+            advanceMillis(1_000);
+            cluster.createTopic(COPY, partitionCount);
+            createdMs = simulation.getCurrentTimeMillis();
+            setCopy(copy.origin(), copy.exported());
         }
 
         void setTombstoneRetention(Duration retention) {

@@ -52,8 +52,8 @@ public final class DataLaneFixture implements AutoCloseable {
     private static final MirrorConfig CONFIG =
             TestConfigs.createThreeSites("topics: {rules: [{pattern: billing, priority: 5}]}");
 
-    public final ManualScheduler simulation = new ManualScheduler();
-    public final SimulatedNetwork network = new SimulatedNetwork(simulation);
+    public final ManualScheduler simulation;
+    public final SimulatedNetwork network;
     public final ObservableValue<TopicCatalog> catalog = new ObservableValue<>(TopicCatalog.NOT_LOADED);
     final ObservableValue<MirrorConfig> config = new ObservableValue<>(CONFIG);
     final ProblemRegistry problems = new ProblemRegistry();
@@ -72,6 +72,8 @@ public final class DataLaneFixture implements AutoCloseable {
     public DataLaneFixture(Random random, UnaryOperator<LogReader> readerDecorator) {
         this.random = random;
         this.readerDecorator = readerDecorator;
+        simulation = new ManualScheduler(random);
+        network = new SimulatedNetwork(simulation);
         cluster = new SimulatedCluster(simulation, random);
         network.setDelay("north", "harbor", Duration.ofMillis(45));
         feed = LinkFeed.start("harbor", simulation, network.addWorker("harbor", TARGET_ADDRESS), assignments, problems);

@@ -3,17 +3,46 @@ package io.sitemirror.worker.testing;
 import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.runtime.Scheduler;
 import io.sitemirror.worker.runtime.TimerQueue;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.ObjectOutputStream;
+import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.Random;
+import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.TopicPartition;
 
 /** A scheduler with virtual time, driven by the test's thread. */
 public final class ManualScheduler implements Scheduler {
     private static final long START_TIME_MS = 1_800_000_000_000L;
+    private static final long MAX_START_HOURS = 100_000;
 
     private final TimerQueue timers = new TimerQueue();
+    private final long startNanos;
     private long nowNanos;
     private boolean partitionFaultsAllowed;
+
+    public ManualScheduler() {
+        startNanos = 0;
+    }
+
+    /**
+     * Starts {@link #getNanoTime} at a positive or negative value, as {@link System#nanoTime} may. The value depends on the state of
+     * {@code random}, which is left unchanged.
+     */
+    public ManualScheduler(Random random) {
+        ByteArrayOutputStream state = new ByteArrayOutputStream();
+        try (ObjectOutputStream output = new ObjectOutputStream(state)) {
+            output.writeObject(random);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        startNanos = Duration.ofHours(new SplittableRandom(Arrays.hashCode(state.toByteArray()))
+                        .nextLong(-MAX_START_HOURS, MAX_START_HOURS))
+                .toNanos();
+    }
 
     /** Runs every task that is due within {@code duration}, in order. */
     public void advanceTime(Duration duration) {
@@ -23,6 +52,10 @@ public final class ManualScheduler implements Scheduler {
             timers.runNext();
         }
         nowNanos = Math.max(nowNanos, endNanos);
+    }
+
+    public long getElapsedNanos() {
+        return nowNanos;
     }
 
     /** Lets the running task take {@code duration}. */
@@ -49,7 +82,7 @@ public final class ManualScheduler implements Scheduler {
 
     @Override
     public long getNanoTime() {
-        return nowNanos;
+        return startNanos + nowNanos;
     }
 
     @Override

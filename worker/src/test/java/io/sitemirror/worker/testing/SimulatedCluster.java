@@ -258,6 +258,6 @@ public final class SimulatedCluster {
 
     /** Returns a reproducible source of IDs, which does not change the cluster's delays. */
     public Random createIdGenerator() {
-        return new Random(31 * simulation.getNanoTime() + idGeneratorCount++);
+        return new Random(31 * simulation.getElapsedNanos() + idGeneratorCount++);
     }
 }

@@ -223,8 +223,8 @@ public final class SimulatedNetwork {
         private @Nullable ConnectionHandler handler;
         private @Nullable Endpoint peer;
         private long lastHeardNanos = simulation.getNanoTime();
-        private long lastDepartureNanos;
-        private long lastArrivalNanos;
+        private long lastDepartureNanos = lastHeardNanos;
+        private long lastArrivalNanos = lastHeardNanos;
         private boolean writable = true;
         private boolean closed;
 
