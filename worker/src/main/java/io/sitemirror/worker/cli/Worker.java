@@ -142,6 +142,7 @@ final class Worker {
                 new MirrorMakerAdopter(
                         admin, clients, origin -> config.get().migration().getConnector(origin, site)),
                 retention::getLimits,
+                retention::findFormerTopics,
                 (origin, compacted) -> DigestService.findCompactedTopics(transport, membership, origin, compacted),
                 problems));
         SharedServices shared = new SharedServices(

@@ -15,6 +15,7 @@ import io.sitemirror.worker.proto.DigestResponse;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.status.ProblemRegistry;
 import io.sitemirror.worker.topic.CopyLimits;
+import io.sitemirror.worker.topic.FormerTopics;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.admin.BackgroundThread;
@@ -27,6 +28,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.KafkaException;
@@ -53,6 +55,7 @@ public final class RetentionService implements AutoCloseable {
     private record TimedResult(CopyTrimmer.Result result, long startNanos) {}
 
     private final BackgroundThread thread = new BackgroundThread("retention");
+    private final AtomicBoolean mapsRequested = new AtomicBoolean();
     private final RetentionContext context;
     private final Membership membership;
     private final OffsetSyncs offsetSyncs;
@@ -107,6 +110,17 @@ public final class RetentionService implements AutoCloseable {
                         : timed.result(),
                 topicId,
                 origin);
+    }
+
+    /** Returns what {@code copy} holds of former topics, as far as its offset maps are loaded. Does not block. */
+    public FormerTopics findFormerTopics(RemoteTopic copy) {
+        return FormerTopicFinder.findFormerTopics(
+                copy, context.catalogState().get().getKeptLimits(copy.name(), copy.topicId()), partition -> {
+                    if (!mapsRequested.getAndSet(true)) {
+                        CompletableFuture<Void> unused = offsetSyncs.loadMaps();
+                    }
+                    return offsetSyncs.getMap(partition);
+                });
     }
 
     /** Answers the request of {@code peerSite} for the ends of this site's copies. */

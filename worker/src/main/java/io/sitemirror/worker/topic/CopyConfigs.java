@@ -18,8 +18,12 @@ public final class CopyConfigs {
     /** See {@link OriginTopic#hasCleanElections}. */
     public static final String CLEAN_ELECTIONS_ANNOTATION = "sitemirror.clean-elections";
 
-    private static final Set<String> ANNOTATION_NAMES =
-            Set.of(Restriction.CONFIG_NAME, FlowTargets.CONFIG_NAME, DELETED_ANNOTATION, CLEAN_ELECTIONS_ANNOTATION);
+    private static final Set<String> ANNOTATION_NAMES = Set.of(
+            Restriction.CONFIG_NAME,
+            FlowTargets.CONFIG_NAME,
+            FormerTopics.CONFIG_NAME,
+            DELETED_ANNOTATION,
+            CLEAN_ELECTIONS_ANNOTATION);
 
     private static final int MAX_VALUE_LENGTH = 100;
 
@@ -94,6 +98,17 @@ public final class CopyConfigs {
         }
         Map<String, String> result = new HashMap<>(configs);
         result.put(name, value);
+        return intern(Map.copyOf(result));
+    }
+
+    /** Returns {@code configs} without the annotations that describe a peer's copy instead of its origin. */
+    public static Map<String, String> removePeerAnnotations(Map<String, String> configs) {
+        if (!configs.containsKey(DELETED_ANNOTATION) && !configs.containsKey(FormerTopics.CONFIG_NAME)) {
+            return configs;
+        }
+        Map<String, String> result = new HashMap<>(configs);
+        result.remove(DELETED_ANNOTATION);
+        result.remove(FormerTopics.CONFIG_NAME);
         return intern(Map.copyOf(result));
     }
 

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param empty whether the copy is being created, or is being adopted without records
  * @param previousOrigin the origin that the copy last followed, possibly with another topic ID; null if there is none
  * @param keptLimits the stored result of {@link CopyRetention#getKeptLimits}
+ * @param formerLimits the {@link FormerTopics#limits} of the peers
  * @param overrides from {@code topics.overrides}
  * @param requiredBatchSize the largest batch that the copy has rejected, or 0
  * @param hasRetentionMargin whether the copy needs {@link CopyRetention#TIMESTAMP_MARGIN}
@@ -23,6 +24,7 @@ public record CopyInputs(
         boolean empty,
         @Nullable OriginTopic previousOrigin,
         Map<String, Long> keptLimits,
+        Map<String, Long> formerLimits,
         Map<String, String> overrides,
         CopyLimits limits,
         int requiredBatchSize,
@@ -30,18 +32,24 @@ public record CopyInputs(
         Compaction compaction,
         Set<String> rejectedNames) {
     public static CopyInputs forNewCopy(OriginTopic origin, Map<String, String> overrides) {
-        return forNewCopy(origin, overrides, Set.of());
+        return forNewCopy(origin, Map.of(), overrides, CopyLimits.NONE, Set.of());
     }
 
-    public static CopyInputs forNewCopy(OriginTopic origin, Map<String, String> overrides, Set<String> rejectedNames) {
+    public static CopyInputs forNewCopy(
+            OriginTopic origin,
+            Map<String, Long> formerLimits,
+            Map<String, String> overrides,
+            CopyLimits limits,
+            Set<String> rejectedNames) {
         return new CopyInputs(
                 origin,
                 Map.of(),
                 true,
                 null,
                 Map.of(),
+                formerLimits,
                 overrides,
-                CopyLimits.NONE,
+                limits,
                 0,
                 false,
                 Compaction.NORMAL,

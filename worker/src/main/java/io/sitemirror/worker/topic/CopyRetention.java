@@ -67,7 +67,7 @@ public final class CopyRetention {
         requestedConfigs = overlayConfigs(inputs.origin().configs());
         for (String name : NAMES) {
             originLimits.put(name, parseLimit(requestedConfigs, name));
-            long keptLimit = selectKeptLimit(name);
+            long keptLimit = Math.max(selectKeptLimit(name), selectFormerLimit(name));
             if (keptLimit >= 0) {
                 keptLimits.put(name, keptLimit);
             }
@@ -116,10 +116,11 @@ public final class CopyRetention {
                 || (inputs.origin().isCompacted() && RetentionValues.isTrimmedValue(selectCompactionLagMs()));
     }
 
-    /** Returns whether the origin is compacted, but an override decides on the compaction of the copy. */
+    /** Returns whether the origin is compacted, but an override or a kept policy decides on the compaction of the copy. */
     public boolean overridesOriginsCompaction() {
         return inputs.origin().isCompacted()
-                && (inputs.overrides().containsKey(CLEANUP_POLICY_CONFIG)
+                && (keptLimits.containsKey(CLEANUP_POLICY_CONFIG)
+                        || inputs.overrides().containsKey(CLEANUP_POLICY_CONFIG)
                         || inputs.overrides().containsKey(MIN_COMPACTION_LAG_MS_CONFIG));
     }
 
@@ -180,6 +181,7 @@ public final class CopyRetention {
                         currentConfigs,
                         false,
                         origin,
+                        Map.of(),
                         Map.of(),
                         Map.of(),
                         CopyLimits.NONE,
@@ -292,6 +294,12 @@ public final class CopyRetention {
 
     private long getOriginLimit(String name) {
         return Objects.requireNonNull(originLimits.get(name));
+    }
+
+    /** Returns -1 unless a peer holds records of a former topic that need a higher limit than the origin's. */
+    private long selectFormerLimit(String name) {
+        long limit = RetentionValues.decodeKeptLimit(inputs.formerLimits().getOrDefault(name, 0L));
+        return limit > getOriginLimit(name) && !inputs.overrides().containsKey(name) ? limit : -1;
     }
 
     /** Returns -1 if the copy keeps no limit. */

@@ -11,6 +11,10 @@ import org.apache.kafka.common.config.TopicConfig;
  * @param configs effective topic configs, including those inherited from broker defaults
  */
 public record OriginTopic(String site, String name, Uuid topicId, int partitionCount, Map<String, String> configs) {
+    public OriginTopic withConfigs(Map<String, String> newConfigs) {
+        return new OriginTopic(site, name, topicId, partitionCount, newConfigs);
+    }
+
     public boolean isCompacted() {
         return isCompactionPolicy(configs.getOrDefault(TopicConfig.CLEANUP_POLICY_CONFIG, ""));
     }

@@ -16,7 +16,7 @@ import org.apache.kafka.common.resource.ResourceType;
 
 /** Converts topics and ACLs to and from the Protobuf messages that the catalog and the exports share. */
 public final class TopicCodec {
-    private static final int MAX_PARTITION_COUNT = 200_000;
+    static final int MAX_PARTITION_COUNT = 200_000;
 
     private TopicCodec() {}
 

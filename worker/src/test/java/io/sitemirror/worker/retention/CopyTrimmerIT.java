@@ -9,6 +9,7 @@ import io.sitemirror.worker.status.Problem;
 import io.sitemirror.worker.testing.EmbeddedKafka;
 import io.sitemirror.worker.topic.AdoptedPrefix;
 import io.sitemirror.worker.topic.CopyLimits;
+import io.sitemirror.worker.topic.FormerTopics;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
@@ -301,6 +302,15 @@ class CopyTrimmerIT {
         assertThat(harbor.trimAfter(Duration.ofDays(2))).isZero();
         harbor.setConfigFile("");
         assertThat(harbor.trimAfter(Duration.ZERO)).isEqualTo(50);
+    }
+
+    @Test
+    void offersPeersThePartitionsAndLimitsOfAFormerTopicButNotAnOperators() {
+        harbor.keptLimits = Map.of("retention.ms", Long.MAX_VALUE);
+        harbor.copyRecords(0, 10);
+        assertThat(harbor.findFormerTopics(12, 0)).isEqualTo(FormerTopics.NONE);
+        harbor.recreateOrigin();
+        assertThat(harbor.findFormerTopics(12, 2)).isEqualTo(new FormerTopics(3, harbor.keptLimits));
     }
 
     @Test

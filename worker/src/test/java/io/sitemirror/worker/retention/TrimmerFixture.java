@@ -23,6 +23,7 @@ import io.sitemirror.worker.topic.AdoptedPrefix;
 import io.sitemirror.worker.topic.CopyConfigs;
 import io.sitemirror.worker.topic.CopyInputs;
 import io.sitemirror.worker.topic.CopyLimits;
+import io.sitemirror.worker.topic.FormerTopics;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
@@ -125,6 +126,13 @@ final class TrimmerFixture implements AutoCloseable, RetentionContext.Sites {
     CopyLimits getLimits() {
         return RetentionService.selectLimits(
                 context, result, topicId, createCopy().origin());
+    }
+
+    FormerTopics findFormerTopics(int copyPartitionCount, int usedPartitionIndex) {
+        RemoteTopic copy =
+                new RemoteTopic(createCopy().origin(), partition.topic(), topicId, copyPartitionCount, 0, exported);
+        return FormerTopicFinder.findFormerTopics(
+                copy, keptLimits, id -> id.partition() == usedPartitionIndex ? map : OffsetMap.EMPTY);
     }
 
     void applyLimits() {

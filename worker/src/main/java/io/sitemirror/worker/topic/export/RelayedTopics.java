@@ -8,6 +8,7 @@ import io.sitemirror.worker.link.Transport;
 import io.sitemirror.worker.runtime.Scheduler;
 import io.sitemirror.worker.topic.AclPolicy;
 import io.sitemirror.worker.topic.CopyConfigs;
+import io.sitemirror.worker.topic.FormerTopics;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a leader learn from the copies at other sites the topics of an origin that it cannot reach, and those that an origin
- * has deleted or lost. The lists use the protocol of the exports, with the names of the copies.
+ * has deleted or lost, and what their {@link FormerTopics} need. The lists use the protocol of the exports, with the names of the copies.
  */
 public final class RelayedTopics {
     private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
@@ -71,8 +72,12 @@ public final class RelayedTopics {
         scheduler.execute(() -> scheduler.scheduleRepeatedly(CHECK_INTERVAL, this::updateSubscriptions));
     }
 
-    /** Offers each site the copies in {@code catalog} that the configuration also copies to it. */
-    public void publishCopies(TopicCatalog catalog, AclPolicy localPolicy) {
+    /**
+     * Offers each site the copies in {@code catalog} that the configuration also copies to it.
+     *
+     * @param formerTopics by the copy's name
+     */
+    public void publishCopies(TopicCatalog catalog, Map<String, FormerTopics> formerTopics, AclPolicy localPolicy) {
         MirrorConfig current = config.get();
         publisher.publishExports(target -> {
             Map<String, OriginTopic> topics = new HashMap<>();
@@ -91,6 +96,8 @@ public final class RelayedTopics {
                     .map(this::renameToCopy)
                     .filter(expected -> !expected.equals(topics.get(expected.name())))
                     .toList();
+            formerTopics.forEach((name, former) -> topics.computeIfPresent(
+                    name, (unused, copy) -> copy.withConfigs(former.addToConfigs(copy.configs()))));
             return SiteExports.createTopicList(topics, uncopiedTopics, localPolicy);
         });
     }
@@ -111,6 +118,24 @@ public final class RelayedTopics {
                     }
                 }));
         return topics;
+    }
+
+    /** Returns, by the copy's name, what all peers hold of former topics, whether or not the origin is reachable. Thread-safe. */
+    public Map<String, FormerTopics> getFormerTopics() {
+        Map<String, FormerTopics> result = new HashMap<>();
+        peers.getExports()
+                .values()
+                .forEach(copies -> copies.topics().forEach((name, copy) -> {
+                    FormerTopics former = FormerTopics.fromConfigs(copy.configs());
+                    if (isDeleted(copy)) {
+                        // The origin's last list may predate both an expansion and the deletion.
+                        former = former.mergeWith(new FormerTopics(copy.partitionCount(), Map.of()));
+                    }
+                    if (!former.equals(FormerTopics.NONE)) {
+                        result.merge(name, former, FormerTopics::mergeWith);
+                    }
+                }));
+        return result;
     }
 
     /** Returns the sites whose copies of a lost origin {@link #listTopics} does not have yet. Thread-safe. */
@@ -150,25 +175,11 @@ public final class RelayedTopics {
     }
 
     private static OriginTopic markDeleted(OriginTopic topic) {
-        return new OriginTopic(
-                topic.site(),
-                topic.name(),
-                topic.topicId(),
-                topic.partitionCount(),
-                CopyConfigs.addAnnotation(topic.configs(), CopyConfigs.DELETED_ANNOTATION, "true"));
+        return topic.withConfigs(CopyConfigs.addAnnotation(topic.configs(), CopyConfigs.DELETED_ANNOTATION, "true"));
     }
 
     private static boolean isDeleted(OriginTopic copy) {
         return copy.configs().containsKey(CopyConfigs.DELETED_ANNOTATION);
-    }
-
-    private static Map<String, String> removeDeletionMark(OriginTopic copy) {
-        if (!isDeleted(copy)) {
-            return copy.configs();
-        }
-        Map<String, String> configs = new HashMap<>(copy.configs());
-        configs.remove(CopyConfigs.DELETED_ANNOTATION);
-        return CopyConfigs.intern(Map.copyOf(configs));
     }
 
     private OriginTopic renameToCopy(OriginTopic origin) {
@@ -189,7 +200,7 @@ public final class RelayedTopics {
                         copy.name().substring(prefix.length()),
                         copy.topicId(),
                         copy.partitionCount(),
-                        removeDeletionMark(copy))
+                        CopyConfigs.removePeerAnnotations(copy.configs()))
                 : null;
     }
 

@@ -82,6 +82,10 @@ public final class CompactionPauses {
         contacts.forEach(this::requestConfirmations);
     }
 
+    boolean isListed(String site) {
+        return listedSites.contains(site);
+    }
+
     /** Forgets the contacts of a term that has ended. */
     void clear() {
         contacts.clear();

@@ -4,6 +4,7 @@ import io.sitemirror.worker.topic.CopyConfigs;
 import io.sitemirror.worker.topic.CopyInputs;
 import io.sitemirror.worker.topic.CopyLimits;
 import io.sitemirror.worker.topic.CopyRetention;
+import io.sitemirror.worker.topic.FormerTopics;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.admin.ConfigRejection;
@@ -27,7 +28,7 @@ import org.apache.kafka.common.errors.ApiException;
 /** Collects each copy's {@link CopyInputs}, and creates or alters the topic with the resulting configs. */
 final class CopyConfigurator {
     /** A topic that was just created. */
-    record CreatedCopy(Uuid topicId, int maxMessageBytes) {}
+    record CreatedCopy(Uuid topicId, int maxMessageBytes, CopyRetention retention) {}
 
     private record Derivation(CopyInputs inputs, Map<String, String> configs, CopyRetention retention) {}
 
@@ -42,6 +43,8 @@ final class CopyConfigurator {
     private final CompactionSuspensions suspensions;
     private final CompactionPauses pauses;
     private final CopyProblems copyProblems;
+    private Set<String> followedNames = Set.of();
+    private Map<String, FormerTopics> formerTopics = Map.of();
 
     CopyConfigurator(ReconcilerContext context, CompactionPauses pauses) {
         this.context = context;
@@ -52,14 +55,36 @@ final class CopyConfigurator {
         copyProblems = new CopyProblems(context);
     }
 
+    /**
+     * Starts a cycle.
+     *
+     * @param followedNames the copies of the topics in their origins' last lists. No origin confirms another's policy.
+     * @param formerTopics what the peers hold, by the copy's name
+     */
+    void startCycle(Set<String> followedNames, Map<String, FormerTopics> formerTopics) {
+        this.followedNames = followedNames;
+        this.formerTopics = formerTopics;
+    }
+
+    /** Returns whether {@code copy}, which is no longer exported, needs an update. Its configs are otherwise the operator's. */
+    boolean lacksProtection(RemoteTopic copy) {
+        if (copy.compactsForOrigin()) {
+            return true;
+        }
+        Map<String, Long> keptLimits = context.store().getState().getKeptLimits(copy.name(), copy.topicId());
+        return !getFormerLimits(copy.name()).isEmpty()
+                && new CopyRetention(collectNewInputs(copy.name(), copy.origin()))
+                        .getKeptLimits().entrySet().stream()
+                                .anyMatch(limit -> limit.getValue() > keptLimits.getOrDefault(limit.getKey(), 0L));
+    }
+
     /** Creates a copy of each of {@code origins}, which is keyed by the copy's name. */
     Map<String, CreatedCopy> createCopies(Map<String, OriginTopic> origins) {
         Durability durability = context.admin()
                 .resolveDurability(context.config().get().replication().factor());
         Map<String, NewTopic> topics = new HashMap<>();
         origins.forEach((name, origin) -> {
-            Derivation derivation = deriveConfigs(
-                    name, CopyInputs.forNewCopy(origin, getOverrides(origin), rejectedConfigs.getOmittedNames(name)));
+            Derivation derivation = deriveConfigs(name, collectNewInputs(name, origin));
             if (copyProblems.admitCopy(name, derivation.retention())) {
                 topics.put(name, durability.defineTopic(name, origin.partitionCount(), derivation.configs()));
             }
@@ -81,7 +106,8 @@ final class CopyConfigurator {
                         new CreatedCopy(
                                 topicId,
                                 CopyConfigs.getMaxMessageBytes(
-                                        getDerivation(name).configs()))));
+                                        getDerivation(name).configs()),
+                                getDerivation(name).retention())));
         return copies;
     }
 
@@ -169,13 +195,37 @@ final class CopyConfigurator {
         configCache.refreshConfigs(topicIds);
     }
 
+    private CopyInputs collectNewInputs(String name, OriginTopic origin) {
+        return CopyInputs.forNewCopy(
+                origin,
+                getFormerLimits(name),
+                getOverrides(origin),
+                isPolicyCurrent(name, origin) ? CopyLimits.NONE : CopyLimits.NONE.withCompactionPaused(),
+                rejectedConfigs.getOmittedNames(name));
+    }
+
+    private boolean isPolicyCurrent(String name, OriginTopic origin) {
+        return followedNames.contains(name) && pauses.isListed(origin.site());
+    }
+
+    private CompactionPauses.Pause selectPause(String name, ExistingCopy copy, Map<String, String> currentConfigs) {
+        if (copy.empty() || !followedNames.contains(name)) {
+            return isPolicyCurrent(name, copy.origin())
+                    ? CompactionPauses.Pause.NONE
+                    : CompactionPauses.Pause.ORIGIN_UNKNOWN;
+        }
+        RemoteTopic stored = context.store().getCatalog().get().remoteTopics().get(name);
+        return pauses.getPause(copy.origin(), currentConfigs, stored != null && stored.compactsForOrigin());
+    }
+
+    private Map<String, Long> getFormerLimits(String name) {
+        return formerTopics.getOrDefault(name, FormerTopics.NONE).limits();
+    }
+
     private CopyInputs collectInputs(
             String name, ExistingCopy copy, Map<String, String> currentConfigs, Map<String, Long> keptLimits) {
         CopyLimits limits = context.copyLimits().apply(copy.topicId(), copy.origin());
-        RemoteTopic stored = context.store().getCatalog().get().remoteTopics().get(name);
-        CompactionPauses.Pause pause = copy.empty()
-                ? CompactionPauses.Pause.NONE
-                : pauses.getPause(copy.origin(), currentConfigs, stored != null && stored.compactsForOrigin());
+        CompactionPauses.Pause pause = selectPause(name, copy, currentConfigs);
         if (pause == CompactionPauses.Pause.UNCONFIRMED) {
             unconfirmedNames.add(name);
         }
@@ -185,6 +235,7 @@ final class CopyConfigurator {
                 copy.empty(),
                 followedOrigins.containsKey(copy.topicId()) ? followedOrigins.get(copy.topicId()) : copy.storedOrigin(),
                 keptLimits,
+                getFormerLimits(name),
                 getOverrides(copy.origin()),
                 pause == CompactionPauses.Pause.NONE ? limits : limits.withCompactionPaused(),
                 context.store().getState().getRequiredBatchSize(name),

@@ -4,6 +4,7 @@ import io.sitemirror.client.OriginPartition;
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.status.Problem;
 import io.sitemirror.worker.topic.CopyHistory;
+import io.sitemirror.worker.topic.FormerTopics;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicNames;
@@ -69,14 +70,25 @@ final class CopyReconciler {
         configurator = new CopyConfigurator(context, pauses);
     }
 
-    /** Runs one cycle. The stored origin topics stand in for a site that is absent from {@code exports}. */
+    /**
+     * Runs one cycle. The stored origin topics stand in for a site that is absent from {@code exports}.
+     *
+     * @param formerTopics what the peers hold, by the copy's name
+     */
     void reconcileCopies(
             Map<String, SiteExports> exports,
             List<RelayedTopic> relayedTopics,
+            Map<String, FormerTopics> formerTopics,
             Function<OriginTopic, Optional<Problem>> findRefusal) {
         context.store().synchronizeAdoptions();
         Map<String, ExpectedCopy> expectedCopies =
                 getExpectedCopies(context.store().getState(), exports);
+        configurator.startCycle(
+                expectedCopies.entrySet().stream()
+                        .filter(entry -> entry.getValue().exported())
+                        .map(Map.Entry::getKey)
+                        .collect(Collectors.toSet()),
+                formerTopics);
         relayedTopics.stream()
                 .filter(relayed -> !exports.getOrDefault(relayed.origin().site(), SiteExports.EMPTY)
                                 .topics()
@@ -93,7 +105,7 @@ final class CopyReconciler {
         List<CatalogEntry> entries = new ArrayList<>();
         Map<String, OriginTopic> missingCopies = new TreeMap<>();
         Map<String, ExistingCopy> existingCopies = new HashMap<>();
-        Map<String, ExistingCopy> expiringCopies = new HashMap<>();
+
         expectedCopies.forEach((name, expected) -> {
             Local local = state.getLocal(name);
             RemoteTopic stored = findWritableCopy(state, name);
@@ -106,25 +118,14 @@ final class CopyReconciler {
                     : null;
             if (stored == null && deferredNames.contains(name)) {
                 entries.add(Copy.createReservation(expected.origin(), expected.exported()));
-            } else if (stored != null && !expected.exported()) {
-                logUnlimitedOrphan(stored);
-                entries.add(setCompactionPaused(
-                        Copy.create(
-                                expected.origin(),
-                                stored.topicId(),
-                                stored.partitionCount(),
-                                stored.maxMessageBytes(),
-                                false),
-                        stored.history().compactionPaused()));
-                if (context.copyLimits()
-                                .apply(stored.topicId(), stored.origin())
-                                .retentionMs()
-                        > 0) {
-                    expiringCopies.put(
-                            name, new ExistingCopy(stored.topicId(), stored.origin(), stored.origin(), false));
-                }
             } else if (stored != null) {
-                existingCopies.put(name, new ExistingCopy(stored.topicId(), expected.origin(), stored.origin(), false));
+                if (!expected.exported()) {
+                    logUnlimitedOrphan(stored);
+                }
+                existingCopies.put(
+                        name,
+                        new ExistingCopy(
+                                stored.topicId(), expected.origin(), stored.origin(), false, expected.exported()));
             } else if (adopted != null) {
                 existingCopies.put(name, adopted);
             } else if (local == null || state.getCopy(name) != null) {
@@ -134,7 +135,7 @@ final class CopyReconciler {
                 }
             }
         });
-        entries.addAll(updateCopies(state, existingCopies, expiringCopies));
+        entries.addAll(updateCopies(state, existingCopies, formerTopics));
         entries.replaceAll(entry -> entry instanceof Copy copy
                         && unprotectedNames.contains(copy.topic().name())
                 ? new Copy(copy.topic().withAclsMissing(true))
@@ -239,7 +240,7 @@ final class CopyReconciler {
         boolean created = writable != null && writable.partitionCount() >= origin.partitionCount();
         boolean ended = stored != null && !stored.topic().exported();
         boolean extendsCopy = writable != null
-                && (relayed.deleted() || !writable.origin().topicId().equals(origin.topicId()));
+                && !writable.origin().topicId().equals(origin.topicId());
         boolean complete = (isLost(origin) || extendsCopy) ? created : ended;
         if (!isAccepted(origin) || complete) {
             return;
@@ -308,14 +309,14 @@ final class CopyReconciler {
         // A worker with an older catalog may still serve a topic that was exported, so it must not receive copies.
         boolean wasExported = !local.configs().isEmpty();
         if (!wasExported && context.store().getState().findAdoption(local.name(), local.topicId()) != null) {
-            return new ExistingCopy(local.topicId(), origin, null, false);
+            return new ExistingCopy(local.topicId(), origin, null, false, true);
         }
         if (!wasExported && !refusalNanos.containsKey(local.topicId())) {
             try {
                 TopicContent content = context.admin().inspectContent(local.name(), local.partitionCount());
                 if (content.isEmpty()
                         || (!content.foreign() && content.originTopicIds().contains(origin.topicId()))) {
-                    return new ExistingCopy(local.topicId(), origin, null, content.isEmpty());
+                    return new ExistingCopy(local.topicId(), origin, null, content.isEmpty(), true);
                 }
                 refusalNanos.put(local.topicId(), System.nanoTime());
             } catch (InterruptException e) {
@@ -338,22 +339,30 @@ final class CopyReconciler {
         return null;
     }
 
-    /**
-     * Adds partitions and alters configs where necessary, and returns the resulting entries.
-     *
-     * @param expiringCopies no longer follow their origins, but need a time limit because workers may not delete records
-     */
+    /** Adds partitions and alters configs where necessary, and returns the resulting entries. */
     private List<CatalogEntry> updateCopies(
-            CatalogState state, Map<String, ExistingCopy> copies, Map<String, ExistingCopy> expiringCopies) {
+            CatalogState state, Map<String, ExistingCopy> copies, Map<String, FormerTopics> formerTopics) {
         Function<String, Local> getLocal = name -> Objects.requireNonNull(state.getLocal(name));
         Map<String, ExistingCopy> configuredCopies = new HashMap<>(copies);
-        configuredCopies.putAll(expiringCopies);
+        configuredCopies
+                .entrySet()
+                .removeIf(entry -> !entry.getValue().exported()
+                        && context.copyLimits()
+                                        .apply(
+                                                entry.getValue().topicId(),
+                                                entry.getValue().origin())
+                                        .retentionMs()
+                                == 0
+                        && !configurator.lacksProtection(
+                                Objects.requireNonNull(findWritableCopy(state, entry.getKey()))));
         Map<String, Integer> messageLimits = configurator.updateConfigs(configuredCopies);
         Map<String, Integer> partitionCounts = new HashMap<>();
         copies.forEach((name, copy) -> {
-            OriginTopic origin = copy.origin();
-            if (getLocal.apply(name).partitionCount() < origin.partitionCount()) {
-                partitionCounts.put(name, origin.partitionCount());
+            int partitionCount = Math.max(
+                    copy.exported() ? copy.origin().partitionCount() : 0,
+                    formerTopics.getOrDefault(name, FormerTopics.NONE).partitionCount());
+            if (getLocal.apply(name).partitionCount() < partitionCount) {
+                partitionCounts.put(name, partitionCount);
             }
         });
         Set<String> extendedNames = context.admin()
@@ -363,14 +372,24 @@ final class CopyReconciler {
             OriginTopic origin = copy.origin();
             Local local = getLocal.apply(name);
             if (extendedNames.contains(name)) {
-                local = new Local(name, local.topicId(), origin.partitionCount(), local.configs());
+                local = new Local(
+                        name, local.topicId(), Objects.requireNonNull(partitionCounts.get(name)), local.configs());
                 entries.add(local);
             }
             RemoteTopic stored = findWritableCopy(state, name);
             if (messageLimits.containsKey(name)) {
                 entries.add(setCompactionPaused(
-                        Copy.create(origin, local.topicId(), local.partitionCount(), messageLimits.get(name), true),
+                        Copy.create(
+                                origin,
+                                local.topicId(),
+                                local.partitionCount(),
+                                messageLimits.get(name),
+                                copy.exported()),
                         configurator.isCompactionPaused(name)));
+            } else if (stored != null && !copy.exported()) {
+                entries.add(setCompactionPaused(
+                        Copy.create(origin, local.topicId(), local.partitionCount(), stored.maxMessageBytes(), false),
+                        stored.history().compactionPaused()));
             } else if (stored != null && !configurator.admitOutdatedCopy(name, copy)) {
                 // The former origin stays in the catalog, so that a new leader withholds the copy too.
                 entries.add(new Copy(stored.withAclsMissing(true)));
@@ -416,7 +435,12 @@ final class CopyReconciler {
             entries.add(
                     new Copy(Copy.create(origin, copy.topicId(), origin.partitionCount(), copy.maxMessageBytes(), true)
                             .topic()
-                            .withHistory(new CopyHistory(false, 0, System.currentTimeMillis()))));
+                            .withHistory(new CopyHistory(false, 0, System.currentTimeMillis())
+                                    .withCompactionPaused(copy.retention().ignoresOriginsCompaction()))));
+            if (!copy.retention().getKeptLimits().isEmpty()) {
+                entries.add(new CatalogEntry.KeptLimits(
+                        name, copy.topicId(), copy.retention().getKeptLimits()));
+            }
         });
         storeEntries(entries);
     }

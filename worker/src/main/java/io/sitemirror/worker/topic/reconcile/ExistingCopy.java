@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param storedOrigin the origin in the catalog, or null if the topic is being adopted
  * @param empty whether it is being adopted and has no records
+ * @param exported see {@link io.sitemirror.worker.topic.RemoteTopic#exported}
  */
 record ExistingCopy(
-        Uuid topicId, OriginTopic origin, @Nullable OriginTopic storedOrigin, boolean empty) {}
+        Uuid topicId, OriginTopic origin, @Nullable OriginTopic storedOrigin, boolean empty, boolean exported) {}

@@ -15,8 +15,10 @@ import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.status.ProblemRegistry;
 import io.sitemirror.worker.topic.AclPolicy;
 import io.sitemirror.worker.topic.CopyLimits;
+import io.sitemirror.worker.topic.FormerTopics;
 import io.sitemirror.worker.topic.LocalAcls;
 import io.sitemirror.worker.topic.OriginTopic;
+import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
 import io.sitemirror.worker.topic.admin.BackgroundThread;
 import io.sitemirror.worker.topic.admin.TopicAdmin;
@@ -36,6 +38,7 @@ import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
@@ -76,7 +79,11 @@ public final class TopicManager implements AutoCloseable {
     private final List<Cancellable> observers = new ArrayList<>();
     private final RecordSizeSampler recordSizes;
     private final SizeMarginEstimator sizeMargins = new SizeMarginEstimator();
+    private final Function<RemoteTopic, FormerTopics> findFormerTopics;
     private volatile Map<String, Long> sizeMarginsMs = Map.of();
+
+    /** By the name of a local copy, as of the last cycle. */
+    private volatile Map<String, FormerTopics> formerTopics = Map.of();
 
     /** The exports other than topics; null until this worker, as the leader, has tried to read the ACLs. */
     private volatile @Nullable SiteExports leaderExports;
@@ -95,7 +102,9 @@ public final class TopicManager implements AutoCloseable {
             Transport transport,
             Membership membership,
             CopyAdopter adopter,
+            Function<RemoteTopic, FormerTopics> findFormerTopics,
             CompactionPauses.PolicyLookup policyLookup) {
+        this.findFormerTopics = findFormerTopics;
         this.context = context;
         this.eventLoop = eventLoop;
         this.membership = membership;
@@ -125,6 +134,7 @@ public final class TopicManager implements AutoCloseable {
             CatalogStore store,
             CopyAdopter adopter,
             BiFunction<Uuid, OriginTopic, CopyLimits> copyLimits,
+            Function<RemoteTopic, FormerTopics> findFormerTopics,
             CompactionPauses.PolicyLookup policyLookup,
             ProblemRegistry problems) {
         ReconcilerContext context = new ReconcilerContext(
@@ -136,7 +146,14 @@ public final class TopicManager implements AutoCloseable {
                 copyLimits,
                 System::nanoTime);
         TopicManager manager = new TopicManager(
-                context, clients.startEventLoop("topics"), admin, transport, membership, adopter, policyLookup);
+                context,
+                clients.startEventLoop("topics"),
+                admin,
+                transport,
+                membership,
+                adopter,
+                findFormerTopics,
+                policyLookup);
         manager.observers.add(store.getCatalog().subscribe(manager.eventLoop, catalog -> manager.publishExports()));
         manager.observers.add(config.subscribe(manager.eventLoop, unused -> manager.publishExports()));
         manager.observers.add(membership.getAssignments().subscribe(manager.eventLoop, manager::onAssignments));
@@ -180,7 +197,7 @@ public final class TopicManager implements AutoCloseable {
             publisher.publishExports(null);
         } else if (catalog.loaded()) {
             MirrorConfig config = context.config().get();
-            relayedTopics.publishCopies(catalog, exports.aclPolicy());
+            relayedTopics.publishCopies(catalog, formerTopics, exports.aclPolicy());
             publisher.publishExports(target -> {
                 Map<String, OriginTopic> topics = new HashMap<>(catalog.exportedTopics());
                 topics.keySet().removeIf(name -> !config.hasFlow(context.site(), target, name));
@@ -283,7 +300,11 @@ public final class TopicManager implements AutoCloseable {
                     .forEach(peer -> copyReconciler.reportMissingCopies(
                             peer, "has not listed its copies of the lost sites yet."));
             copyReconciler.reconcileCopies(
-                    exports, relayedTopics.listTopics(), admission.createRefusalLookup(exports, aclResult));
+                    exports,
+                    relayedTopics.listTopics(),
+                    relayedTopics.getFormerTopics(),
+                    admission.createRefusalLookup(exports, aclResult));
+            refreshFormerTopics();
             measureSizes();
         }
     }
@@ -293,6 +314,20 @@ public final class TopicManager implements AutoCloseable {
         return previous != null && previous.aclPolicy() == AclPolicy.NO_AUTHORIZER
                 ? List.of()
                 : hiddenTopics.reportHiddenTopics(listing);
+    }
+
+    private void refreshFormerTopics() {
+        Map<String, FormerTopics> current = new HashMap<>();
+        context.store()
+                .getCatalog()
+                .get()
+                .remoteTopics()
+                .forEach((name, copy) -> current.put(name, findFormerTopics.apply(copy)));
+        current.values().removeIf(FormerTopics.NONE::equals);
+        if (!current.equals(formerTopics)) {
+            formerTopics = current;
+            eventLoop.execute(this::publishExports);
+        }
     }
 
     private void measureSizes() {

@@ -16,6 +16,7 @@ import io.sitemirror.worker.testing.RestrictiveTopicPolicy;
 import io.sitemirror.worker.testing.TestConfigs;
 import io.sitemirror.worker.testing.TestTopics;
 import io.sitemirror.worker.topic.CopyLimits;
+import io.sitemirror.worker.topic.FormerTopics;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
 import io.sitemirror.worker.topic.admin.InternalTopics;
@@ -70,6 +71,7 @@ final class ReconcilerFixture implements AutoCloseable {
     final ProblemRegistry problems = new ProblemRegistry();
     final Map<String, SiteExports> exports = new HashMap<>();
     final List<RelayedTopics.RelayedTopic> relayedTopics = new ArrayList<>();
+    final Map<String, FormerTopics> formerTopics = new HashMap<>();
     final EmbeddedKafka kafka = new EmbeddedKafka(1, BROKER_CONFIGS);
     final KafkaClients clients = new KafkaClients(kafka.getClientProperties());
     final Admin admin = kafka.createAdmin();
@@ -136,7 +138,7 @@ final class ReconcilerFixture implements AutoCloseable {
                     discovery.applyListing(listing, acls);
                     compactionPauses.setListedSites(Set.copyOf(exports.keySet()));
                     copyReconciler.reconcileCopies(
-                            exports, relayedTopics, admission.createRefusalLookup(exports, acls));
+                            exports, relayedTopics, formerTopics, admission.createRefusalLookup(exports, acls));
                     context.problems().finishCycle();
                     assertions.run();
                 });

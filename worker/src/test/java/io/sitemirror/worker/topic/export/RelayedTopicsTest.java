@@ -1,0 +1,85 @@
+package io.sitemirror.worker.topic.export;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sitemirror.worker.config.HostPort;
+import io.sitemirror.worker.config.MirrorConfig;
+import io.sitemirror.worker.coordination.WorkerInfo;
+import io.sitemirror.worker.link.Transport;
+import io.sitemirror.worker.testing.ManualScheduler;
+import io.sitemirror.worker.testing.SimulatedNetwork;
+import io.sitemirror.worker.testing.TestConfigs;
+import io.sitemirror.worker.topic.AclPolicy;
+import io.sitemirror.worker.topic.FormerTopics;
+import io.sitemirror.worker.topic.OriginTopic;
+import io.sitemirror.worker.topic.RemoteTopic;
+import io.sitemirror.worker.topic.TopicCatalog;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.Uuid;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Site {@code harbor} learns about the copy of {@code north} at {@code east}. */
+class RelayedTopicsTest {
+    private static final MirrorConfig CONFIG = TestConfigs.createThreeSites("");
+    private static final String COPY_NAME = "north.orders";
+    private static final OriginTopic ORIGIN =
+            new OriginTopic("north", "orders", new Uuid(1, 1), 2, Map.of("cleanup.policy", "compact"));
+
+    private final ManualScheduler scheduler = new ManualScheduler();
+    private final SimulatedNetwork network = new SimulatedNetwork(scheduler);
+    private final Map<String, WorkerInfo> leaders = new HashMap<>();
+    private final Map<String, ExportSubscriptions> subscriptions = new HashMap<>();
+    private final RelayedTopics east = startLeader("east");
+    private final RelayedTopics harbor = startLeader("harbor");
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void peerDescribesTheFormerTopicsOfItsCopy(boolean originReachable) {
+        if (originReachable) {
+            startLeader("north");
+        }
+        FormerTopics former = new FormerTopics(5, Map.of("cleanup.policy", Long.MAX_VALUE, "retention.ms", 7L));
+        publishCopy(true, former);
+
+        assertThat(harbor.getFormerTopics()).isEqualTo(Map.of(COPY_NAME, former));
+        assertThat(harbor.listTopics())
+                .extracting(RelayedTopics.RelayedTopic::origin)
+                .isEqualTo(originReachable ? List.of() : List.of(ORIGIN));
+
+        publishCopy(true, FormerTopics.NONE);
+        assertThat(harbor.getFormerTopics()).isEmpty();
+    }
+
+    @Test
+    void partitionsOfADeletedTopicAreFormerOnes() {
+        publishCopy(false, FormerTopics.NONE);
+        assertThat(harbor.getFormerTopics()).isEqualTo(Map.of(COPY_NAME, new FormerTopics(2, Map.of())));
+    }
+
+    private RelayedTopics startLeader(String site) {
+        WorkerInfo leader = new WorkerInfo(new HostPort("127.0.0.1", 11 + leaders.size()), 1);
+        Transport transport = network.addWorker(site, leader.address());
+        leaders.put(site, leader);
+        subscriptions.put(site, new ExportSubscriptions(transport, scheduler, () -> {}));
+        new ExportPublisher(transport, scheduler)
+                .publishExports(target -> SiteExports.createTopicList(Map.of(), List.of(), AclPolicy.NO_AUTHORIZER));
+        return new RelayedTopics(site, () -> CONFIG, transport, scheduler, subscriptions.get(site), () -> {});
+    }
+
+    private void publishCopy(boolean exported, FormerTopics former) {
+        Map<String, WorkerInfo> otherLeaders = new HashMap<>(leaders);
+        otherLeaders.remove("harbor");
+        subscriptions.get("harbor").setLeaders(otherLeaders);
+        RemoteTopic copy = new RemoteTopic(ORIGIN, COPY_NAME, new Uuid(2, 2), 8, 0, exported);
+        east.publishCopies(
+                new TopicCatalog(true, Map.of(), Map.of(COPY_NAME, copy), Map.of()),
+                Map.of(COPY_NAME, former),
+                AclPolicy.NO_AUTHORIZER);
+        scheduler.advanceTime(Duration.ofSeconds(10));
+    }
+}
