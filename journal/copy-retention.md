@@ -22,6 +22,8 @@ With that, the same outage leaves all 110 records. The options below were compar
 
 ## Without the Delete ACL
 
+These limits have been [removed](bugs/copy-expires-without-delete-acl.md), and the count for peers now applies only on a [full disk](bugs/peer-retention-capped.md).
+
 Only the brokers can delete then, and a limit cannot be made to lapse when the workers die. The time limit is exact while a leader runs: brokers expire segments in order,
 so one entry that is younger than the limit, at or before the boundary, protects the rest. Eight `ListOffsets` per partition and round find the lowest such limit.
 One idle partition makes it long for the whole topic, so a size-limited topic also gets an estimated size limit. An exact one needs every deleted byte to be read by the leader.

@@ -107,7 +107,8 @@ public final class ConfigReloader {
 
     private static boolean deletesNoEarlier(ReplicationConfig next, ReplicationConfig current) {
         return next.deletionDelay().compareTo(current.deletionDelay()) >= 0
-                && next.peerRetention().compareTo(current.peerRetention()) >= 0;
+                && next.peerRetention().compareTo(current.peerRetention()) >= 0
+                && next.minFreeDiskPercent() <= current.minFreeDiskPercent();
     }
 
     private static boolean isSubset(@Nullable List<FlowConfig> flows, @Nullable List<FlowConfig> otherFlows) {

@@ -48,8 +48,8 @@ public record ReplicationConfig(
 
         @Setting(
                 description =
-                        "Without the Delete ACL, a copy keeps all records until a disk with one of its replicas has less free space than this. The brokers then expire them. With 100, they always do.",
-                defaultValue = "25")
+                        "With less free space on a disk, its copies [stop growing](topics.md#retention) for a lagging site, or for lack of the Delete ACL.",
+                defaultValue = "10")
         int minFreeDiskPercent) {
     private static final int MAX_SHARDS = 4096;
 

@@ -25,8 +25,16 @@ import org.apache.kafka.common.Uuid;
 
 /** Asks an origin for its log starts, and finds the offset up to which each partition of its copies may be deleted. */
 final class BoundaryFinder {
-    /** The records of a copy from its log start {@code startOffset} up to {@code endOffset} may be deleted. */
-    record Boundary(long startOffset, long endOffset) {
+    /**
+     * The records of a copy from its log start {@code startOffset} up to {@code endOffset} may be deleted.
+     *
+     * @param forcedByDisk whether they include records that only a full disk keeps the copy from holding for a peer
+     */
+    record Boundary(long startOffset, long endOffset, boolean forcedByDisk) {
+        Boundary withEndOffset(long offset) {
+            return new Boundary(startOffset, offset, forcedByDisk);
+        }
+
         boolean isEmpty() {
             return endOffset <= startOffset;
         }
@@ -44,6 +52,8 @@ final class BoundaryFinder {
             long sectionStartOffset,
             int localLeaderEpoch) {}
 
+    private record Decision(TrimPlan plan, boolean forcedByDisk) {}
+
     /** Spares the search while the origin's log start stays. */
     private record SearchResult(SearchKey key, long endOffset) {}
 
@@ -51,8 +61,10 @@ final class BoundaryFinder {
     private final RetentionContext context;
     private final TrimHistoryStore histories;
     private final PeerProgress peers;
+    private final FullDisks fullDisks;
 
-    BoundaryFinder(RetentionContext context, TrimHistoryStore histories, PeerProgress peers) {
+    BoundaryFinder(RetentionContext context, TrimHistoryStore histories, PeerProgress peers, FullDisks fullDisks) {
+        this.fullDisks = fullDisks;
         this.context = context;
         this.histories = histories;
         this.peers = peers;
@@ -82,7 +94,8 @@ final class BoundaryFinder {
         Map<TopicPartition, SearchKey> searchKeys = new HashMap<>();
         context.admin().findOffsets(specs, onFailure).forEach((partition, startOffset) -> {
             Observation observation = Objects.requireNonNull(observations.get(partition));
-            TrimPlan plan = createPlan(observation, startOffset);
+            Decision decision = createPlan(observation, startOffset);
+            TrimPlan plan = decision.plan();
             long endOffset = plan.endOffset();
             Section section = plan.partialSection();
             if (section != null) {
@@ -105,12 +118,11 @@ final class BoundaryFinder {
                     searchKeys.put(partition, key);
                 }
             }
-            boundaries.put(partition, new Boundary(startOffset, endOffset));
+            boundaries.put(partition, new Boundary(startOffset, endOffset, decision.forcedByDisk()));
         });
         runSearches(searches);
         searches.forEach((partition, search) -> {
-            boundaries.computeIfPresent(
-                    partition, (unused, boundary) -> new Boundary(boundary.startOffset(), search.getEndOffset()));
+            boundaries.computeIfPresent(partition, (unused, boundary) -> boundary.withEndOffset(search.getEndOffset()));
             searchResults.put(
                     Objects.requireNonNull(observations.get(partition))
                             .partition()
@@ -162,7 +174,7 @@ final class BoundaryFinder {
         }
     }
 
-    private TrimPlan createPlan(Observation observation, long copyStartOffset) {
+    private Decision createPlan(Observation observation, long copyStartOffset) {
         ReplicationConfig config = context.config().get().replication();
         long nowMs = context.wallClock().getAsLong();
         CopyPartition partition = observation.partition();
@@ -176,16 +188,18 @@ final class BoundaryFinder {
                         new TrimHistory.Replacement(
                                 nowMs, replacedEndOffset, observation.policy().replacedRetentionMs()));
         histories.setHistory(partition.getId(), history);
-        TrimPlan plan = TrimPlan.createPlan(
-                new TrimPlan.Inputs(
-                        observation.layout(),
-                        history,
-                        copyStartOffset,
-                        origin.endOffset(),
-                        peers.getPeerOffset(partition),
-                        nowMs),
-                observation.policy(),
-                config);
+        TrimPlan.Inputs inputs = new TrimPlan.Inputs(
+                observation.layout(),
+                history,
+                copyStartOffset,
+                origin.endOffset(),
+                peers.getPeerOffset(partition),
+                nowMs);
+        TrimPlan plan = TrimPlan.createPlan(inputs, observation.policy(), config, /* diskFull= */ false);
+        TrimPlan fullDiskPlan = TrimPlan.createPlan(inputs, observation.policy(), config, /* diskFull= */ true);
+        if (!fullDiskPlan.equals(plan) && fullDisks.containsCopy(partition.copy())) {
+            return new Decision(fullDiskPlan, true);
+        }
         if (plan.blocked()) {
             context.problems()
                     .report(
@@ -196,7 +210,7 @@ final class BoundaryFinder {
                             "Once nobody needs those, delete the offsets below " + replacedEndOffset + " of partition "
                                     + partition.index() + " with kafka-delete-records.sh.");
         }
-        return plan;
+        return new Decision(plan, false);
     }
 
     private void runSearches(Map<TopicPartition, BoundarySearch> searches) {
@@ -227,8 +241,7 @@ final class BoundaryFinder {
                     partition,
                     (unused, boundary) -> offset < 0
                             ? boundary
-                            : new Boundary(
-                                    boundary.startOffset(),
+                            : boundary.withEndOffset(
                                     Math.max(boundary.startOffset(), Math.min(boundary.endOffset(), offset))));
         }
     }

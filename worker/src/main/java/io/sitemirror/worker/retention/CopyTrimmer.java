@@ -19,7 +19,6 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.TopicConfig;
-import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.InterruptException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,11 +33,12 @@ final class CopyTrimmer {
     /**
      * What the copies' configs must reflect until the next round.
      *
-     * @param fallbackLimits by topic ID
+     * @param pendingDeletionIds see {@link CopyLimits#deletionPending}
+     * @param exhaustedIds see {@link CopyLimits#storageExhausted}
      * @param laggingTopicIds see {@link PeerProgress#getLaggingTopicIds}
      */
-    record Result(Map<Uuid, CopyLimits> fallbackLimits, Set<Uuid> laggingTopicIds) {
-        static final Result EMPTY = new Result(Map.of(), Set.of());
+    record Result(Set<Uuid> pendingDeletionIds, Set<Uuid> exhaustedIds, Set<Uuid> laggingTopicIds) {
+        static final Result EMPTY = new Result(Set.of(), Set.of(), Set.of());
     }
 
     private final Map<String, Integer> failureCounts = new HashMap<>();
@@ -52,6 +52,7 @@ final class CopyTrimmer {
     private final RetentionContext context;
     private final TrimHistoryStore histories;
     private final PeerProgress peers;
+    private final FullDisks fullDisks;
     private final BoundaryFinder finder;
     private final RecordDeleter deleter;
     private final EarlyExpiryDetector earlyExpiry;
@@ -60,7 +61,8 @@ final class CopyTrimmer {
         this.context = context;
         this.histories = histories;
         peers = new PeerProgress(context);
-        finder = new BoundaryFinder(context, histories, peers);
+        fullDisks = new FullDisks(context);
+        finder = new BoundaryFinder(context, histories, peers, fullDisks);
         deleter = new RecordDeleter(context);
         earlyExpiry = new EarlyExpiryDetector(context);
     }
@@ -71,7 +73,8 @@ final class CopyTrimmer {
                 .toList();
         Set<Uuid> topicIds = copies.stream().map(RemoteTopic::topicId).collect(Collectors.toSet());
         Map<String, TrimPolicy> policies = derivePolicies(copies);
-        Map<Uuid, CopyLimits> limits = new HashMap<>();
+        Set<Uuid> exhaustedIds = new HashSet<>();
+        fullDisks.startRound();
         peers.startRound(topicIds);
         finder.startRound(topicIds);
         earlyExpiry.startRound(topicIds);
@@ -84,12 +87,12 @@ final class CopyTrimmer {
                     .filter(copy ->
                             policies.containsKey(copy.name()) || copy.origin().isCompacted())
                     .collect(Collectors.groupingBy(copy -> copy.origin().site()))
-                    .forEach((origin, originCopies) -> limits.putAll(trimCopies(origin, originCopies, policies)));
+                    .forEach((origin, originCopies) -> exhaustedIds.addAll(trimCopies(origin, originCopies, policies)));
             tryStep(TrimHistoryStore.TOPIC, histories::storeChanges);
         }
         reportFailures();
         context.problems().finishCycle();
-        return new Result(limits, peers.getLaggingTopicIds());
+        return new Result(deleter.getCompactOnlyIds(), exhaustedIds, peers.getLaggingTopicIds());
     }
 
     private Map<String, TrimPolicy> derivePolicies(List<RemoteTopic> copies) {
@@ -123,9 +126,8 @@ final class CopyTrimmer {
                 .forEach(policies::remove);
     }
 
-    /** Returns the fallback limits of those {@code copies} whose records the workers may not delete. */
-    private Map<Uuid, CopyLimits> trimCopies(
-            String origin, List<RemoteTopic> copies, Map<String, TrimPolicy> policies) {
+    /** Returns the topic IDs of those {@code copies} on full disks whose old records the workers may not delete. */
+    private List<Uuid> trimCopies(String origin, List<RemoteTopic> copies, Map<String, TrimPolicy> policies) {
         List<CopyPartition> partitions = copies.stream()
                 .flatMap(copy -> CopyPartition.listPartitions(copy).stream())
                 .toList();
@@ -151,30 +153,11 @@ final class CopyTrimmer {
                 .filter(entry -> !entry.getValue().isEmpty())
                 .map(entry -> entry.getKey().topic())
                 .collect(Collectors.toSet());
-        List<RemoteTopic> deniedCopies = copies.stream()
-                .filter(copy -> deleter.isDenied(copy) && deletableNames.contains(copy.name()))
+        return copies.stream()
+                .filter(copy ->
+                        deleter.isDenied(copy) && deletableNames.contains(copy.name()) && fullDisks.containsCopy(copy))
+                .map(RemoteTopic::topicId)
                 .toList();
-        Map<Uuid, CopyLimits> limits = new HashMap<>();
-        tryStep(
-                origin,
-                () -> limits.putAll(new FallbackLimits(context)
-                        .computeLimits(
-                                selectCopiesOnFullDisks(deniedCopies), boundaries, createFailureHandler(origin))));
-        return limits;
-    }
-
-    /** A limit also applies while no worker can lift it, so it is only the alternative to a full disk. */
-    private List<RemoteTopic> selectCopiesOnFullDisks(List<RemoteTopic> copies) {
-        int minFreePercent = context.config().get().replication().minFreeDiskPercent();
-        if (copies.isEmpty()) {
-            return copies;
-        }
-        try {
-            Set<String> names = context.admin().findTopicsOnFullDisks(minFreePercent);
-            return copies.stream().filter(copy -> names.contains(copy.name())).toList();
-        } catch (AuthorizationException e) {
-            return copies;
-        }
     }
 
     /** Records still arrive if only the path to their origin is cut. A failure is expected, because the origin may be dark. */
@@ -213,10 +196,23 @@ final class CopyTrimmer {
             Boundary boundary = boundaries.get(partition.getTopicPartition());
             if (boundary != null && !boundary.isEmpty() && !deleter.isDenied(partition.copy())) {
                 endOffsets.put(partition, boundary.endOffset());
+                if (boundary.forcedByDisk()) {
+                    reportEarlyDeletion(partition);
+                }
             }
         }
         deleter.deleteRecords(endOffsets, onFailure);
         return boundaries;
+    }
+
+    private void reportEarlyDeletion(CopyPartition partition) {
+        context.problems()
+                .reportIncident(
+                        "peer_retention_shortened",
+                        partition.getTopicPartition().toString(),
+                        "Site %s deletes records that their origin has deleted and that %s may lack, because a disk has less than replication.min-free-disk-percent free."
+                                .formatted(context.site(), String.join(" or ", peers.getPeers(partition))),
+                        "Add disk space, or restore the lagging site. It reports offsets_deleted for the records that it never gets.");
     }
 
     private BiConsumer<TopicPartition, KafkaException> createFailureHandler(String origin) {

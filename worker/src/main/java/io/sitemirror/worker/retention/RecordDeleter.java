@@ -22,13 +22,14 @@ import org.apache.kafka.common.errors.PolicyViolationException;
 final class RecordDeleter {
     private final Set<Uuid> permittedIds = new HashSet<>();
     private final Set<Uuid> deniedIds = new HashSet<>();
+    private final Set<Uuid> compactOnlyIds = new HashSet<>();
     private final RetentionContext context;
 
     RecordDeleter(RetentionContext context) {
         this.context = context;
     }
 
-    /** Tests the permission on each of {@code copies} that is not known to have it, by a deletion of no record. */
+    /** Starts a round. Tests the permission on each of {@code copies} that is not known to have it, by a deletion of no record. */
     void checkPermissions(Collection<RemoteTopic> copies) {
         Set<Uuid> topicIds = copies.stream().map(RemoteTopic::topicId).collect(Collectors.toSet());
         permittedIds.retainAll(topicIds);
@@ -38,11 +39,17 @@ final class RecordDeleter {
                 .filter(copy -> !permittedIds.contains(copy.topicId()))
                 .forEach(copy -> probes.put(new CopyPartition(copy, 0), 0L));
         deleteRecords(probes, (partition, failure) -> {});
+        compactOnlyIds.clear();
         reportDenials(copies);
     }
 
     boolean isDenied(RemoteTopic copy) {
         return deniedIds.contains(copy.topicId());
+    }
+
+    /** Returns the copies for which the brokers have refused a deletion in this round, for lack of the policy {@code delete}. */
+    Set<Uuid> getCompactOnlyIds() {
+        return Set.copyOf(compactOnlyIds);
     }
 
     /** Deletes the records below {@code endOffsets}. A denial is no failure. */
@@ -54,10 +61,13 @@ final class RecordDeleter {
                 .deleteRecords(requestedOffsets, (partition, failure) -> {
                     if (failure instanceof AuthorizationException) {
                         setPermitted(partition.topicId(), false);
-                    } else if (!(failure instanceof PolicyViolationException)) {
-                        // A policy violation means that the copy is only compacted, until the leader has altered it.
-                        onFailure.accept(partition.topicPartition(), failure);
+                        return;
                     }
+                    if (failure instanceof PolicyViolationException) {
+                        setPermitted(partition.topicId(), true);
+                        compactOnlyIds.add(partition.topicId());
+                    }
+                    onFailure.accept(partition.topicPartition(), failure);
                 })
                 .forEach(partition -> setPermitted(partition.topicId(), true));
     }
@@ -79,8 +89,7 @@ final class RecordDeleter {
                         "copy_deletion_denied",
                         origin,
                         ("The workers of site %s may not delete records of %d copies, such as %s. These keep what their"
-                                        + " origins delete, until a disk has less than replication.min-free-disk-percent free."
-                                        + " Retention limits then apply, also while no worker runs.")
+                                        + " origins delete, and receive no records once a disk has less than replication.min-free-disk-percent free.")
                                 .formatted(context.site(), names.size(), Collections.min(names)),
                         "Grant the workers Delete on the topic prefix '" + origin + ".'."));
     }

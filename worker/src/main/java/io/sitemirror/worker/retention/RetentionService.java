@@ -49,7 +49,7 @@ public final class RetentionService implements AutoCloseable {
     /** An origin gives up on an unreadable partition after 30 s. */
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(45);
 
-    /** Less than the margin of {@link FallbackLimits}. */
+    /** The result of the last round lapses if the later ones fail. */
     private static final Duration MAX_RESULT_AGE = Duration.ofMinutes(30);
 
     private record TimedResult(CopyTrimmer.Result result, long startNanos) {}
@@ -152,20 +152,14 @@ public final class RetentionService implements AutoCloseable {
     static CopyLimits selectLimits(
             RetentionContext context, CopyTrimmer.Result result, Uuid topicId, OriginTopic origin) {
         MirrorConfig config = context.config().get();
-        CopyLimits fallback = result.fallbackLimits().getOrDefault(topicId, CopyLimits.NONE);
-        if (!fallback.equals(CopyLimits.NONE) && !context.sites().isReachable(origin.site())) {
-            fallback = CopyLimits.NONE;
-        }
         boolean compactionPostponed = origin.isCompacted()
                 && (result.laggingTopicIds().contains(topicId)
                         || !PeerProgress.listPeers(config, context.site(), origin).stream()
                                 .allMatch(context.sites()::isReachable));
-        return compactionPostponed
-                ? new CopyLimits(
-                        fallback.retentionMs(),
-                        fallback.retentionBytes(),
-                        config.replication().peerRetention().toMillis())
-                : fallback;
+        return new CopyLimits(
+                compactionPostponed ? config.replication().peerRetention().toMillis() : 0,
+                result.pendingDeletionIds().contains(topicId),
+                result.exhaustedIds().contains(topicId));
     }
 
     private void pollRound() {
@@ -178,9 +172,13 @@ public final class RetentionService implements AutoCloseable {
             context.problems().finishCycle();
             return;
         }
+        TimedResult timed = lastResult;
+        // Kafka Connect refuses to start on a topic that has the policy delete, so a pending deletion keeps it briefly.
+        boolean urgent = trimmer == null
+                || (timed != null && !timed.result().pendingDeletionIds().isEmpty());
         long intervalNanos = Math.min(
                 context.config().get().replication().deletionDelay().toNanos() / 4,
-                (trimmer == null ? MAX_FIRST_ROUND_DELAY : MAX_ROUND_INTERVAL).toNanos());
+                (urgent ? MAX_FIRST_ROUND_DELAY : MAX_ROUND_INTERVAL).toNanos());
         if (nowNanos - lastRoundNanos < intervalNanos) {
             return;
         }

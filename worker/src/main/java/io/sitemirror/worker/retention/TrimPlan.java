@@ -32,10 +32,11 @@ record TrimPlan(long endOffset, @Nullable Section partialSection, long originEnd
             long peerOffset,
             long nowMs) {}
 
-    static TrimPlan createPlan(Inputs inputs, TrimPolicy policy, ReplicationConfig config) {
+    /** With {@code diskFull}, the copy holds for a peer at most as many offsets again as it holds anyway. */
+    static TrimPlan createPlan(Inputs inputs, TrimPolicy policy, ReplicationConfig config, boolean diskFull) {
         long delayedMs = inputs.nowMs() - config.deletionDelay().toMillis();
         long heldMs = delayedMs - config.peerRetention().toMillis();
-        long targetOffset = selectTargetOffset(inputs, delayedMs, heldMs);
+        long targetOffset = selectTargetOffset(inputs, delayedMs, heldMs, diskFull);
         long currentStartOffset = inputs.layout().getCurrentStartOffset();
         long expiredEndOffset = inputs.history()
                 .findExpiredEnd(
@@ -67,11 +68,10 @@ record TrimPlan(long endOffset, @Nullable Section partialSection, long originEnd
         return new TrimPlan(endOffset, null, 0, false);
     }
 
-    /** For a peer, the copy holds at most as many offsets again as it holds anyway. */
-    private static long selectTargetOffset(Inputs inputs, long delayedMs, long heldMs) {
+    private static long selectTargetOffset(Inputs inputs, long delayedMs, long heldMs, boolean diskFull) {
         long delayedOffset = inputs.history().findLogStart(delayedMs);
         long maxHeldCount = Math.max(inputs.originLogEnd() - delayedOffset, MIN_HELD_OFFSET_COUNT);
-        long minOffset = Math.max(inputs.history().findLogStart(heldMs), delayedOffset - maxHeldCount);
+        long minOffset = Math.max(inputs.history().findLogStart(heldMs), diskFull ? delayedOffset - maxHeldCount : 0);
         return Math.min(delayedOffset, Math.max(minOffset, inputs.peerOffset()));
     }
 }

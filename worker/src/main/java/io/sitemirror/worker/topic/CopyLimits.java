@@ -1,17 +1,18 @@
 package io.sitemirror.worker.topic;
 
 /**
- * Configs of a copy that the leader derives from the current state of the logs. Each value is 0 if it does not apply.
+ * What the leader derives for a copy from the current state of the logs.
  *
- * @param retentionMs with it, the brokers delete only records that the workers may not delete themselves
- * @param retentionBytes the same for the size of a partition
- * @param compactionLagMs postpones the compaction of records that another site may lack; {@link Long#MAX_VALUE} pauses it
+ * @param compactionLagMs postpones the compaction of records that another site may lack, or is 0; {@link Long#MAX_VALUE}
+ *     pauses it
+ * @param deletionPending whether the copy needs the policy {@code delete}, without which brokers refuse {@code DeleteRecords}
+ * @param storageExhausted whether the copy must not grow, because its disk is nearly full and workers may not delete from it
  */
-public record CopyLimits(long retentionMs, long retentionBytes, long compactionLagMs) {
-    public static final CopyLimits NONE = new CopyLimits(0, 0, 0);
+public record CopyLimits(long compactionLagMs, boolean deletionPending, boolean storageExhausted) {
+    public static final CopyLimits NONE = new CopyLimits(0, false, false);
 
     public CopyLimits withCompactionPaused() {
-        return new CopyLimits(retentionMs, retentionBytes, Long.MAX_VALUE);
+        return new CopyLimits(Long.MAX_VALUE, deletionPending, storageExhausted);
     }
 
     boolean isCompactionPaused() {

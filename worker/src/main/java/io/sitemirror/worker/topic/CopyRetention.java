@@ -209,7 +209,9 @@ public final class CopyRetention {
     }
 
     private String formatLimit(String name, long limit) {
-        boolean deletes = !isCompacted() || hasDeletePolicy(requestedConfigs);
+        boolean deletes = !isCompacted()
+                || hasDeletePolicy(requestedConfigs)
+                || inputs.limits().deletionPending();
         if (name.equals(CLEANUP_POLICY_CONFIG)) {
             String compactionPolicy = deletes ? "compact,delete" : "compact";
             return limit == COMPACTED ? compactionPolicy : "delete";
@@ -224,11 +226,7 @@ public final class CopyRetention {
     private boolean isTrimmed(String name) {
         return !inputs.overrides().containsKey(name)
                 && hasDeletePolicy(inputs.origin().configs())
-                && (getLimit(name) != UNLIMITED
-                        || (name.equals(RETENTION_MS_CONFIG)
-                                && !keptLimits.containsKey(name)
-                                && !inputs.rejectedNames().contains(name)
-                                && inputs.limits().retentionMs() > 0));
+                && getLimit(name) != UNLIMITED;
     }
 
     private long selectTimeLimit() {
@@ -238,10 +236,7 @@ public final class CopyRetention {
                     ? limit
                     : limit + TIMESTAMP_MARGIN.toMillis();
         }
-        long keptLimit = keptLimits.getOrDefault(RETENTION_MS_CONFIG, 0L);
-        return inputs.limits().retentionMs() > 0
-                ? RetentionValues.encodeTemporaryLimit(Math.max(inputs.limits().retentionMs(), keptLimit))
-                : RetentionValues.encodeTrimmedLimit(keptLimit);
+        return RetentionValues.encodeTrimmedLimit(keptLimits.getOrDefault(RETENTION_MS_CONFIG, 0L));
     }
 
     /** The workers measure no sizes when they delete, so the brokers enforce a kept size limit. */
@@ -252,9 +247,7 @@ public final class CopyRetention {
             return Math.max(
                     limit, RetentionValues.getMaxCopySize(inputs.origin().configs()));
         }
-        return inputs.limits().retentionBytes() > originLimit
-                ? RetentionValues.encodeTemporaryLimit(inputs.limits().retentionBytes())
-                : RetentionValues.encodeTrimmedLimit(keptLimits.getOrDefault(RETENTION_BYTES_CONFIG, 0L));
+        return RetentionValues.encodeTrimmedLimit(keptLimits.getOrDefault(RETENTION_BYTES_CONFIG, 0L));
     }
 
     private long selectCompactionLagMs() {

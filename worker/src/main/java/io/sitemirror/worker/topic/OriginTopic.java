@@ -35,10 +35,6 @@ public record OriginTopic(String site, String name, Uuid topicId, int partitionC
         return hasRestriction() ? Restriction.fromConfigs(configs).timeMs() : 0;
     }
 
-    public boolean isTiered() {
-        return CopyRetention.isTiered(configs);
-    }
-
     /** Returns the retention time, or {@link Long#MAX_VALUE} if it is unlimited. */
     public long getRetentionMs() {
         return getRetentionLimit(TopicConfig.RETENTION_MS_CONFIG);

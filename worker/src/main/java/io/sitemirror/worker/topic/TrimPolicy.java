@@ -1,6 +1,7 @@
 package io.sitemirror.worker.topic;
 
 import static io.sitemirror.worker.topic.RetentionValues.UNLIMITED;
+import static org.apache.kafka.common.config.TopicConfig.CLEANUP_POLICY_CONFIG;
 import static org.apache.kafka.common.config.TopicConfig.RETENTION_BYTES_CONFIG;
 import static org.apache.kafka.common.config.TopicConfig.RETENTION_MS_CONFIG;
 
@@ -28,17 +29,25 @@ public record TrimPolicy(long minAgeMs, long replacedRetentionMs, boolean limite
         long originMs = RetentionValues.parseLimit(origin.configs(), RETENTION_MS_CONFIG);
         long originBytes = RetentionValues.parseLimit(origin.configs(), RETENTION_BYTES_CONFIG);
         long copyMs = selectLimit(RETENTION_MS_CONFIG, configs, overrides, keptLimits);
-        if (!RetentionValues.hasDeletePolicy(origin.configs())
-                || !RetentionValues.hasDeletePolicy(configs)
+        // An origin without the policy delete may have had it when its log start moved.
+        if ((overrides.containsKey(CLEANUP_POLICY_CONFIG) && !RetentionValues.hasDeletePolicy(overrides))
                 || (overrides.containsKey(RETENTION_MS_CONFIG) && copyMs >= originMs)) {
             return null;
         }
         if (copyMs > originMs || selectLimit(RETENTION_BYTES_CONFIG, configs, overrides, keptLimits) > originBytes) {
             return copyMs == UNLIMITED ? null : new TrimPolicy(copyMs, copyMs, false);
         }
+        // The origin may have deleted the first records under an earlier limit, below the one that the copy keeps.
+        long minAgeMs = copyMs == UNLIMITED
+                ? RetentionValues.decodeKeptLimit(keptLimits.getOrDefault(RETENTION_MS_CONFIG, 0L))
+                : 0;
         // Kafka Streams purges its repartition topics with DeleteRecords.
-        return new TrimPolicy(
-                0, copyMs, originBytes != UNLIMITED || origin.name().endsWith("-repartition"));
+        return minAgeMs == UNLIMITED
+                ? null
+                : new TrimPolicy(
+                        minAgeMs,
+                        copyMs,
+                        originBytes != UNLIMITED || origin.name().endsWith("-repartition"));
     }
 
     private static long selectLimit(

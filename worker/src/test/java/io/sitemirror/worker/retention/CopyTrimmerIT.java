@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Site {@code harbor} trims a real copy of {@code north}, with the default delay of 1 hour and 24 hours for {@code east}. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -258,6 +259,43 @@ class CopyTrimmerIT {
         assertThat(harbor.trimAfter(Duration.ofMinutes(1))).isEqualTo(80);
     }
 
+    /** The origin's offsets are sparse, so that 250 records span 250,000 of them. */
+    @Test
+    void keepsAnyNumberOfOffsetsForAPeerUntilADiskIsFull() {
+        harbor.setConfigFile("replication: {min-free-disk-percent: 0}");
+        harbor.unreachableSites = Set.of("east");
+        harbor.copyOffsets(LongStream.range(0, 250).map(index -> index * 1_000));
+        harbor.originStartOffset = 249_001;
+        harbor.trimAfter(Duration.ZERO);
+        assertThat(harbor.trimAfter(PEER_RETENTION)).isZero();
+        assertThat(harbor.problems.getProblems()).isEmpty();
+
+        harbor.setConfigFile("replication: {min-free-disk-percent: 100}");
+        assertThat(harbor.trimAfter(Duration.ZERO)).isEqualTo(150);
+        assertThat(harbor.problems.getProblems()).extracting(Problem::kind).containsExactly("peer_retention_shortened");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void followsAPurgeOfAnOriginThatIsOnlyCompactedAgain(boolean seenWithDeletePolicy) {
+        harbor.copyRecords(0, 55);
+        harbor.originStartOffset = 50;
+        if (seenWithDeletePolicy) {
+            harbor.originConfigs = Map.of("cleanup.policy", "compact,delete");
+            harbor.trimAfter(Duration.ZERO);
+        }
+        harbor.originConfigs = Map.of("cleanup.policy", "compact");
+        harbor.applyLimits();
+        assertThat(harbor.trimAfter(Duration.ZERO)).isZero();
+        assertThat(harbor.getLimits()).isEqualTo(CopyLimits.NONE);
+
+        assertThat(harbor.trimAfter(DELAY)).isZero();
+        harbor.applyLimits();
+        assertThat(harbor.trimAfter(Duration.ZERO)).isEqualTo(50);
+        assertThat(harbor.getLimits()).isEqualTo(CopyLimits.NONE);
+        assertThat(harbor.problems.getProblems()).isEmpty();
+    }
+
     @Test
     void keepsWhatALaggingPeerLacksUntilItHasCaughtUp() {
         harbor.copyRecords(0, 30);
@@ -273,7 +311,7 @@ class CopyTrimmerIT {
 
     @Test
     void postponesCompactionWhileAnotherSiteMayLackRecords() {
-        CopyLimits postponed = new CopyLimits(0, 0, PEER_RETENTION.toMillis());
+        CopyLimits postponed = new CopyLimits(PEER_RETENTION.toMillis(), false, false);
         harbor.originConfigs = Map.of("cleanup.policy", "compact");
         harbor.copyRecords(0, 30);
         harbor.pausePeer();
@@ -335,40 +373,27 @@ class CopyTrimmerIT {
         assertThat(harbor.problems.getProblems().toString()).contains("copy_trimming_failed", "orders-0 is unreadable");
     }
 
-    /** Each record fills a segment. The origin retains the last two, which are older than its time limit. */
     @Test
-    void withoutTheDeleteAclTheBrokersDeleteOnlyWhatTheOriginHas() {
+    void withoutTheDeleteAclACopyKeepsItsRecordsAndStopsOnAFullDisk() {
         harbor.denyDeletion();
-        harbor.originConfigs = Map.of("retention.ms", "3600000");
-        harbor.clockMs -= DELAY.toMillis();
-        for (int ageDays : new int[] {40, 30, 10, 20}) {
-            harbor.copyLargeRecord(Duration.ofDays(ageDays), 700_000);
-        }
+        harbor.copyRecords(0, 4);
         harbor.setConfigFile("replication: {min-free-disk-percent: 0}");
         harbor.originStartOffset = 2;
         harbor.trimAfter(Duration.ZERO);
-        assertThat(harbor.getLimits()).isEqualTo(CopyLimits.NONE);
         assertThat(harbor.problems.getProblems().toString())
                 .contains("copy_deletion_denied", "Grant the workers Delete on the topic prefix 'north.'");
-
         assertThat(harbor.trimAfter(DELAY)).isZero();
         assertThat(harbor.getLimits()).as("limits while the disk has room").isEqualTo(CopyLimits.NONE);
 
         harbor.setConfigFile("replication: {min-free-disk-percent: 100}");
         assertThat(harbor.trimAfter(Duration.ZERO)).isZero();
-        assertThat(Duration.ofMillis(harbor.getLimits().retentionMs()))
-                .isBetween(Duration.ofDays(10).plusHours(1), Duration.ofDays(13));
+        assertThat(harbor.getLimits()).isEqualTo(new CopyLimits(0, false, true));
         harbor.applyLimits();
-        await().until(() -> harbor.getStartOffset() >= 2);
-        assertThat(harbor.getStartOffset()).isEqualTo(2);
-        harbor.trimAfter(Duration.ZERO);
+        assertThat(harbor.getConfig("retention.ms")).isEqualTo("7310000000000000");
         assertThat(harbor.problems.getProblems()).extracting(Problem::kind).containsExactly("copy_deletion_denied");
-
-        harbor.unreachableSites = Set.of("north");
-        assertThat(harbor.getLimits()).isEqualTo(CopyLimits.NONE);
     }
 
-    /** A limit stays in force without a worker, while the origin raises its retention. */
+    /** Release 0.3.0 set such a limit without the Delete ACL, and a topic policy can enforce one. */
     @ParameterizedTest
     @CsvSource({"true, 2", "false, 2", "true, 4"})
     void reportsRecordsThatTheBrokersHaveExpiredBeforeTheOrigin(boolean lacksDeleteAcl, int expiredCount) {

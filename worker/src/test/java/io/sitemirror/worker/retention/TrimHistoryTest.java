@@ -57,14 +57,15 @@ class TrimHistoryTest {
     }
 
     @Test
-    void copyHoldsAtMostItsOwnSizeAgainForAPeer() {
+    void copyOnAFullDiskHoldsAtMostItsOwnSizeAgainForAPeer() {
         TrimHistory history = TrimHistory.EMPTY.addLogStart(Uuid.ONE_UUID, new LogStart(0, 9_000_000), CONFIG);
         CopyLayout layout = new CopyLayout(List.of(new Section(0, 10_000_000, 0, Long.MAX_VALUE, false, true)));
 
         TrimPlan plan = TrimPlan.createPlan(
                 new TrimPlan.Inputs(layout, history, 0, 10_000_000, -1, HOUR_MS),
                 new TrimPolicy(0, HOUR_MS, true),
-                CONFIG);
+                CONFIG,
+                /* diskFull= */ true);
 
         assertThat(plan.originEndOffset()).isEqualTo(8_000_000);
     }

@@ -136,7 +136,8 @@ final class TrimmerFixture implements AutoCloseable, RetentionContext.Sites {
     }
 
     void applyLimits() {
-        setConfigs(Map.of("retention.ms", Long.toString(getLimits().retentionMs())));
+        setConfigs(CopyConfigs.computeExpected(
+                CopyInputs.forNewCopy(createCopy().origin(), Map.of(), Map.of(), getLimits(), Set.of())));
     }
 
     long getStartOffset() {

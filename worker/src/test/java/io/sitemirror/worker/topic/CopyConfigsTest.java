@@ -132,14 +132,39 @@ class CopyConfigsTest {
                 "0");
         OriginTopic origin = createOrigin(originConfigs);
         Map<String, String> limited = CopyConfigs.computeExpected(createInputs(
-                deriveNewConfigs(originConfigs), origin, new CopyLimits(100_000, 200_000, 300_000), false, Set.of()));
-        assertThat(limited)
-                .containsEntry("retention.ms", "107317")
-                .containsEntry("retention.bytes", "207317")
-                .containsEntry("min.compaction.lag.ms", "307317");
+                deriveNewConfigs(originConfigs), origin, new CopyLimits(300_000, false, false), false, Set.of()));
+        assertThat(limited).containsEntry("min.compaction.lag.ms", "307317");
+        // Release 0.3.0 set these without the Delete ACL.
+        limited.putAll(Map.of("retention.ms", "107317", "retention.bytes", "207317"));
 
         assertThat(CopyConfigs.computeExpected(createInputs(limited, origin, origin, Map.of())))
                 .isEqualTo(deriveNewConfigs(originConfigs));
+    }
+
+    @Test
+    void pendingDeletionAddsThePolicyWithoutALimitAndIsNeverKept() {
+        Map<String, String> originConfigs = Map.of(
+                "cleanup.policy", "compact", "retention.ms", "1", "retention.bytes", "1", "min.compaction.lag.ms", "0");
+        OriginTopic origin = createOrigin(originConfigs);
+        Map<String, String> configs = deriveNewConfigs(originConfigs);
+        Map<String, String> pending = CopyConfigs.computeExpected(
+                createInputs(configs, origin, new CopyLimits(0, true, false), false, Set.of()));
+        assertThat(pending)
+                .containsEntry("cleanup.policy", "compact,delete")
+                .containsEntry("retention.ms", "-1")
+                .containsEntry("retention.bytes", "-1");
+        assertThat(CopyConfigs.computeExpected(createInputs(pending, origin, origin, Map.of())))
+                .isEqualTo(configs);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"retention.ms, -1", "cleanup.policy, compact"})
+    void keptRetentionAppliesAfterTheOriginHasBecomeUnlimited(String name, String value) {
+        OriginTopic origin = createOrigin(Map.of(name, value));
+        assertThat(TrimPolicy.derivePolicy(origin, Map.of(), Map.of("retention.ms", Long.MAX_VALUE)))
+                .isNull();
+        assertThat(TrimPolicy.derivePolicy(origin, Map.of(), Map.of("retention.ms", 5_000L)))
+                .isEqualTo(new TrimPolicy(5_000, Long.MAX_VALUE, false));
     }
 
     @Test
@@ -149,7 +174,7 @@ class CopyConfigsTest {
         assertThat(CopyConfigs.computeExpected(createInputs(
                         deriveNewConfigs(originConfigs),
                         createOrigin(originConfigs),
-                        new CopyLimits(0, 0, 86_400_000),
+                        new CopyLimits(86_400_000, false, false),
                         false,
                         Set.of())))
                 .containsEntry("min.compaction.lag.ms", "57317");

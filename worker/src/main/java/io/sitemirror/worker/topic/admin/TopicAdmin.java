@@ -273,7 +273,7 @@ public final class TopicAdmin {
     }
 
     /** Returns the size on local disks of the largest replica of each partition of the topics {@code names}. */
-    public Map<TopicPartition, Long> measureLogSizes(Set<String> names) {
+    private Map<TopicPartition, Long> measureLogSizes(Set<String> names) {
         Map<TopicPartition, Long> logSizes = new HashMap<>();
         describeLogDirectories()
                 .flatMap(directory -> directory.replicaInfos().entrySet().stream())
@@ -283,13 +283,14 @@ public final class TopicAdmin {
         return logSizes;
     }
 
-    /** Returns the topics with a replica on a disk that has at most {@code minFreePercent} free, or does not report that. */
+    /** Returns the topics with a replica on a disk that has at most {@code minFreePercent} free. */
     public Set<String> findTopicsOnFullDisks(int minFreePercent) {
         return describeLogDirectories()
-                .filter(directory -> 100.0
-                                * directory.usableBytes().orElse(0)
-                                / directory.totalBytes().orElse(1)
-                        <= minFreePercent)
+                .filter(directory -> directory.usableBytes().isPresent()
+                        && 100.0
+                                        * directory.usableBytes().getAsLong()
+                                        / directory.totalBytes().orElse(1)
+                                <= minFreePercent)
                 .flatMap(directory -> directory.replicaInfos().keySet().stream())
                 .map(TopicPartition::topic)
                 .collect(Collectors.toSet());

@@ -20,7 +20,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Decides which copies receive no records, because the local cluster would disclose or duplicate them. */
+/** Decides which copies receive no records, because the local cluster would disclose or duplicate them, or has no room. */
 final class CopyAdmission {
     private static final int MAX_LISTED_PRINCIPALS = 5;
 
@@ -81,7 +81,21 @@ final class CopyAdmission {
                         exports.getOrDefault(site, SiteExports.EMPTY).topics().keySet()));
         long nowNanos = context.nanoClock().getAsLong();
         exposureNanos.values().removeIf(nanos -> nowNanos - nanos >= ACL_EFFECT_DELAY.toNanos());
-        return origin -> unsafeTimeouts.or(() -> findAclRefusal(origin, exports, acls));
+        return origin ->
+                unsafeTimeouts.or(() -> findAclRefusal(origin, exports, acls)).or(() -> findStorageRefusal(origin));
+    }
+
+    private Optional<Problem> findStorageRefusal(OriginTopic origin) {
+        return Optional.ofNullable(
+                        context.store().getCatalog().get().remoteTopics().get(getCopyName(origin)))
+                .filter(copy -> copy.exported()
+                        && context.copyLimits().apply(copy.topicId(), origin).storageExhausted())
+                .map(copy -> new Problem(
+                        "copy_deletion_denied",
+                        copy.name(),
+                        "No record is copied to site " + context.site()
+                                + ", because the workers may not delete the copy's old records, and a disk has less than replication.min-free-disk-percent free.",
+                        "Grant the workers Delete on the copy."));
     }
 
     private Optional<Problem> findAclRefusal(

@@ -239,8 +239,7 @@ final class CopyReconciler {
         // If an operator has deleted the latter, its reservation keeps it from returning.
         boolean created = writable != null && writable.partitionCount() >= origin.partitionCount();
         boolean ended = stored != null && !stored.topic().exported();
-        boolean extendsCopy = writable != null
-                && !writable.origin().topicId().equals(origin.topicId());
+        boolean extendsCopy = writable != null && !writable.origin().topicId().equals(origin.topicId());
         boolean complete = (isLost(origin) || extendsCopy) ? created : ended;
         if (!isAccepted(origin) || complete) {
             return;
@@ -347,12 +346,6 @@ final class CopyReconciler {
         configuredCopies
                 .entrySet()
                 .removeIf(entry -> !entry.getValue().exported()
-                        && context.copyLimits()
-                                        .apply(
-                                                entry.getValue().topicId(),
-                                                entry.getValue().origin())
-                                        .retentionMs()
-                                == 0
                         && !configurator.lacksProtection(
                                 Objects.requireNonNull(findWritableCopy(state, entry.getKey()))));
         Map<String, Integer> messageLimits = configurator.updateConfigs(configuredCopies);

@@ -364,19 +364,16 @@ class TopicReconciliationIT {
     }
 
     @Test
-    void copyHasTheFallbackLimitOnlyWhileOneIsKnown() {
-        exportTopic("fallback", 1, Map.of("retention.ms", "1000"));
-        waitForCopy("north.fallback", 1);
-        harbor.limitsByOriginName.put("fallback", new CopyLimits(5_000_000, 0, 0));
-        waitForConfigs("north.fallback", Map.of("retention.ms", "5007317"));
+    void copyOnAFullDiskWaitsForTheDeleteAclAndGetsNoLimit() {
+        exportTopic("undeletable", 1, Map.of("retention.ms", "1000"));
+        waitForCopy("north.undeletable", 1);
+        harbor.limitsByOriginName.put("undeletable", new CopyLimits(0, false, true));
+        waitForProblem("north.undeletable", "Grant the workers Delete");
+        assertThat(getCopy("north.undeletable").aclsMissing()).isTrue();
+        waitForConfigs("north.undeletable", Map.of("retention.ms", TRIMMED));
         harbor.limitsByOriginName.clear();
-        waitForConfigs("north.fallback", Map.of("retention.ms", TRIMMED));
-
-        harbor.exports.put("north", SiteExports.EMPTY);
         harbor.runCyclesUntil(
-                () -> assertThat(getCopy("north.fallback").exported()).isFalse());
-        harbor.limitsByOriginName.put("fallback", new CopyLimits(6_000_000, 0, 0));
-        waitForConfigs("north.fallback", Map.of("retention.ms", "6007317"));
+                () -> assertThat(getCopy("north.undeletable").aclsMissing()).isFalse());
     }
 
     @Test
