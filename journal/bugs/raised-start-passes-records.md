@@ -76,4 +76,4 @@ A log start between two such commits is a gap, unless it equals one of them, as 
 | Keep all commits since the last sample, and add the gap afterwards | Rejected on paper. The other sites pass the records for 5 s, and for good if the worker dies then. |
 | A lookup only for lagging consumers | Chosen. They stay on the fast path, and wait for one batched request. |
 
-**What remains.** DeleteRecords, or a retention by size or by old timestamps, removes unread records that were appended within the last 65 s, and the consumer commits before the next sample. A lookup that takes over 0.4 s uses the last sample.
+The first option has [replaced this](commit-at-log-start-skips.md), because a deletion of younger records still skipped them, unless it preceded the last sample.

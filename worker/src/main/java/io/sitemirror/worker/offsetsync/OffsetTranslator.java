@@ -215,14 +215,6 @@ public interface OffsetTranslator {
         return findLogStart(partition);
     }
 
-    /**
-     * Returns false if the record at {@code offset} is known to have been appended within the last 65 s, so that retention
-     * has not deleted it.
-     */
-    default boolean isLagging(TopicPartition partition, long offset) {
-        return false;
-    }
-
     /** Returns whether the last known log start is above offset 0. */
     default boolean hasDeletedRecords(TopicPartition partition) {
         return findLogStart(partition) > 0;

@@ -66,9 +66,8 @@ class RaisedStartTest {
 
     /** A member that had read the deleted records, and not committed them, would leave the same log and commits. */
     @ParameterizedTest
-    @CsvSource({"north, harbor, 40, 20", "harbor, north, 40, 20", "north, harbor, 30, 50", "harbor, north, 30, 50"})
-    void deletionBeforeTheCommitOfAMemberIsAGapUnlessItEndsAtThatCommit(
-            String source, String target, int nextIndex, int expectedIndex) {
+    @CsvSource({"north, harbor, 40", "harbor, north, 40", "north, harbor, 30", "harbor, north, 30"})
+    void deletionBeforeTheCommitOfAMemberIsAGap(String source, String target, int nextIndex) {
         commitAndWait(source, 10);
         joinGroup(target);
         commitAndWait(target, 20);
@@ -78,8 +77,43 @@ class RaisedStartTest {
         commitAndWait(target, nextIndex);
         commitAndWait(target, 50);
 
-        assertThat(fetchIndex(source)).isEqualTo(expectedIndex);
-        assertThat(fetchIndex("east")).isEqualTo(expectedIndex);
+        assertThat(fetchIndex(source)).isEqualTo(20);
+        assertThat(fetchIndex("east")).isEqualTo(20);
+    }
+
+    /** A gateway adds a leader epoch to the commit of a consumer that has read nothing. */
+    @ParameterizedTest
+    @CsvSource({"north, 0", "north, 20", "harbor, 0", "harbor, 20"})
+    void restartThatCommitsTheLogStartWithALeaderEpochHasItsGap(String site, int stopSeconds) {
+        commitAndWait(site, 10);
+        deleteRecordsWithoutWait(site, 30);
+        mesh.advanceSeconds(stopSeconds);
+
+        commitAndWait(site, 30);
+
+        assertThat(fetchIndex("east")).isEqualTo(10);
+    }
+
+    /** The member is at the log end until the deleted records are written, and commits before any periodic sample. */
+    @ParameterizedTest
+    @CsvSource({"north, 0", "north, 1", "harbor, 0", "harbor, 1"})
+    void deletionOfYoungRecordsDirectlyBeforeACommitIsAGap(String site, int readRecordCount) {
+        joinGroup(site);
+        NumberedLog log = mesh.getSite(site).findLog(PARTITION);
+        int index = 0;
+        for (int count = 0; count < 20; count++) {
+            mesh.advanceSeconds(5);
+            index = log.getEndIndex() - 1;
+            commitIndex(site, index);
+        }
+        mesh.advanceSeconds(8);
+        int startIndex = log.getEndIndex() - 2;
+        assertThat(startIndex).isGreaterThan(index);
+
+        deleteRecordsWithoutWait(site, startIndex);
+        commitAndWait(site, startIndex + readRecordCount);
+
+        assertThat(fetchIndex("east")).isEqualTo(index);
     }
 
     /** The deletion follows the last commit by {@code stopSeconds}, and the first commit of the new run follows it by 100 ms. */
@@ -154,7 +188,7 @@ class RaisedStartTest {
     /** The slower consumer falls behind the ranges that the offset map retains. */
     @ParameterizedTest
     @CsvSource({"1", "4"})
-    void deletionOfExpiredRecordsDirectlyAfterEachCommitHoldsNoSite(int recordsPerCommit) {
+    void deletionOfExpiredRecordsAfterEachCommitHoldsNoSite(int recordsPerCommit) {
         mesh.getSite("north").topicConfigs = Map.of(TopicConfig.RETENTION_MS_CONFIG, "20000");
         addSecondPartition();
         commitAndWait("harbor", 10);
@@ -163,8 +197,9 @@ class RaisedStartTest {
 
         for (int index = 20; index <= 60; index += recordsPerCommit) {
             commitIndex("harbor", index);
+            mesh.advanceSeconds(1);
             log.log.deleteRecordsBefore(log.toOffset(index));
-            mesh.simulation.advanceTime(Duration.ofMillis(10_450));
+            mesh.simulation.advanceTime(Duration.ofMillis(9_450));
 
             assertThat(fetchIndex("north")).isEqualTo(index);
         }
@@ -192,10 +227,10 @@ class RaisedStartTest {
         assertThat(fetchIndex(otherSite)).isEqualTo(20);
     }
 
-    /** A deletion up to one of the commits is the application's own. */
+    /** A consumer that was reset to the log start can commit exactly that offset. */
     @ParameterizedTest
-    @CsvSource({"30, 25", "25, 50", "40, 50"})
-    void deletionAmongTheCommitsOfASiteWithoutAWorkerIsAGapUnlessItEndsAtOne(int startIndex, int expectedIndex) {
+    @CsvSource({"30, 25", "25, 20", "40, 25"})
+    void deletionAmongTheCommitsOfASiteWithoutAWorkerIsAGap(int startIndex, int expectedIndex) {
         joinGroup("harbor");
         commitAndWait("harbor", 20);
         mesh.getSite("harbor").killWorkers();
@@ -329,14 +364,15 @@ class RaisedStartTest {
 
     @ParameterizedTest
     @CsvSource({"north, harbor", "harbor, north"})
-    void deletionDirectlyAfterEachCommitHoldsNoSite(String source, String target) {
+    void deletionAfterEachCommitHoldsNoSite(String source, String target) {
         commitAndWait(source, 10);
         mesh.advanceSeconds(2);
 
         for (int index = 20; index <= 60; index += 4) {
             commitIndex(target, index);
+            mesh.advanceSeconds(1);
             deleteRecordsWithoutWait(target, index);
-            mesh.simulation.advanceTime(Duration.ofMillis(10_450));
+            mesh.simulation.advanceTime(Duration.ofMillis(9_450));
         }
 
         assertThat(fetchIndex(source)).isEqualTo(60);

@@ -105,13 +105,6 @@ public final class EpochMonitor {
         }
     }
 
-    /** Returns the last sampled log end of {@code partition} in its current leader epoch, or -1 if there is no recent one. */
-    public long findSampledEnd(TopicIdPartition partition) {
-        PartitionHistory history = histories.get(partition);
-        EpochSamples samples = history == null ? null : history.epochs.get(history.updateEpoch());
-        return samples == null || !samples.recent ? -1 : samples.reachedOffset;
-    }
-
     Observation getObservation(TopicIdPartition partition, int leaderEpoch) {
         PartitionHistory history = histories.get(partition);
         return history == null ? new Observation(0, false, Long.MAX_VALUE) : history.getObservation(leaderEpoch);

@@ -114,7 +114,7 @@ public final class LocalLog {
 
     /** Returns the log start at {@code nanoTime} or later, {@link #PENDING}, or the last known one after a timeout. */
     public long findStartSince(long nanoTime) {
-        if ((!startLookupPending && startLookupNanos - nanoTime >= 0)
+        if (finishedStartLookupNanos - nanoTime >= 0
                 || reader.getNanoTime() - nanoTime >= START_REFRESH_TIMEOUT_NANOS) {
             return startOffset;
         }

@@ -27,27 +27,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Translates the positions of one local partition, and reports when a result may have changed. */
 abstract sealed class PartitionTranslator implements LocalLog.Listener permits OriginTranslator, CopyTranslator {
-    /** Times {@link SiteTranslator#LOG_START_REFRESH_INTERVAL}, it exceeds the usual commit interval and lag. */
-    private static final int SAMPLES_PER_PERIOD = 6;
-
     final PartitionReader reader;
     final LocalLog log;
     final CommitEpochCheck epochCheck;
     private final Set<List<HistoryEntry>> unstoredEntries = new LinkedHashSet<>();
     private final HistoryStore histories;
-    private final EpochMonitor epochMonitor;
+
     private final OffsetTranslator.ChangeListener changeListener;
     /** Whether a null or clamped result was returned since the last notification. */
     private boolean resultPending;
 
     /** Whether a position has got no history ID since the history last changed. */
     private boolean idMissing;
-
-    /** The log end at the start of the previous period and of the current one, or the maximum before the first sample. */
-    private long formerEndOffset = Long.MAX_VALUE;
-
-    private long recentEndOffset = Long.MAX_VALUE;
-    private int sampleCount;
 
     private boolean used = true;
     private List<HistoryEntry> lostEntries = List.of();
@@ -60,7 +51,7 @@ abstract sealed class PartitionTranslator implements LocalLog.Listener permits O
             Duration endLookupDelay,
             OffsetTranslator.ChangeListener changeListener) {
         this.histories = histories;
-        this.epochMonitor = epochMonitor;
+
         this.reader = reader;
         this.changeListener = changeListener;
         this.log = new LocalLog(reader, leaderEpochs, endLookupDelay, this);
@@ -271,23 +262,6 @@ abstract sealed class PartitionTranslator implements LocalLog.Listener permits O
     /** Notifies the listener of the next change, although no result is null or clamped. */
     final void requestNotification() {
         resultPending = true;
-    }
-
-    /** Refreshes the log start, and the log end that {@link #isLagging} compares. */
-    final void sampleLog() {
-        log.refreshStartOffset();
-        long endOffset = sampleCount == 0 ? epochMonitor.findSampledEnd(getPartition()) : -1;
-        if (endOffset >= 0) {
-            formerEndOffset = Math.min(recentEndOffset, endOffset);
-            recentEndOffset = endOffset;
-            sampleCount = SAMPLES_PER_PERIOD;
-        }
-        sampleCount = Math.max(0, sampleCount - 1);
-    }
-
-    /** See {@link OffsetTranslator#isLagging}. */
-    final boolean isLagging(long offset) {
-        return offset < Math.max(formerEndOffset, log.getStartOffset());
     }
 
     final long findLogStartSince(long nanoTime) {

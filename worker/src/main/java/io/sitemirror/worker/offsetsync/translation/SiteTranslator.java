@@ -112,7 +112,8 @@ public final class SiteTranslator implements OffsetTranslator {
         scheduler.execute(() -> {
             leaderEpochs.addUpdateListener(this::applyMetadata);
             scheduler.scheduleRepeatedly(
-                    LOG_START_REFRESH_INTERVAL, () -> translators.values().forEach(PartitionTranslator::sampleLog));
+                    LOG_START_REFRESH_INTERVAL,
+                    () -> translators.values().forEach(translator -> translator.log.refreshStartOffset()));
         });
         catalog.subscribe(scheduler, this::applyCatalog);
         store.getIndex()
@@ -366,12 +367,6 @@ public final class SiteTranslator implements OffsetTranslator {
     public long watchLogStart(TopicPartition partition, long offset) {
         PartitionTranslator translator = getTranslator(partition);
         return translator == null ? LocalLog.PENDING : translator.log.watchStartOffset(offset);
-    }
-
-    @Override
-    public boolean isLagging(TopicPartition partition, long offset) {
-        PartitionTranslator translator = getTranslator(partition);
-        return translator != null && translator.isLagging(offset);
     }
 
     @Override

@@ -51,10 +51,6 @@ final class CommitRules {
         boolean resetsTranslation =
                 position.hasTranslation() && update.group.facts.traits().contains(GroupFacts.Trait.SUBSCRIBES);
         boolean foreign = isForeign(position, commit);
-        if (offset == position.deletedEndOffset && (commit.leaderEpoch() >= 0 || commit.transactional())) {
-            // The application has deleted exactly the records that it has read.
-            position.deletedEndOffset = 0;
-        }
         if (changed) {
             if (!position.hasOwnCommit()
                     || mayFollowRestart(

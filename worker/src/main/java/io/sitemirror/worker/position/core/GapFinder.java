@@ -234,14 +234,8 @@ final class GapFinder {
         if (logStartOffset < 0) {
             return null;
         }
-        // An application such as Kafka Streams deletes the records below each commit directly after it.
-        long firstOffset = position.earlierCommit == null ? offset : position.earlierCommit.offset();
-        boolean consumedNothing = commit.leaderEpoch() < 0
-                && !commit.transactional()
-                && group.facts.traits().contains(GroupFacts.Trait.COMMITS_EPOCHS);
-        return logStartOffset < firstOffset + (consumedNothing ? 1 : 0)
-                        || position.hasFlag(Flag.RAISED)
-                        || passesUnreadDeletion(offset)
+        // A consumer that was reset to the log start commits that offset or a higher one.
+        return logStartOffset <= offset || position.hasFlag(Flag.RAISED) || passesUnreadDeletion(offset)
                 ? result
                 : inherited;
     }

@@ -1,6 +1,7 @@
 package io.sitemirror.worker.position.shell;
 
 import io.sitemirror.worker.kafka.PartitionMaps;
+import io.sitemirror.worker.position.core.FastPath;
 import io.sitemirror.worker.position.core.Group;
 import io.sitemirror.worker.position.core.GroupEvent;
 import io.sitemirror.worker.position.core.GroupListener;
@@ -238,6 +239,11 @@ final class GroupTable implements GroupListener {
     void resumePosition(TrackedPosition position) {
         if (!position.removed && position.clamped && !position.group.needsConversion(position.index)) {
             clampedAdvances.addPosition(position);
+        } else if (!position.removed
+                && position.prepared
+                && FastPath.findPendingCommit(position.group, position.index) != null) {
+            // An advance on the fast path changes no plan.
+            positionsToConvert.add(position);
         } else {
             requestEvaluation(position);
         }

@@ -1,7 +1,6 @@
 package io.sitemirror.worker.position.shell;
 
 import io.sitemirror.worker.kafka.group.GroupRecord;
-import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.position.core.GroupEvent;
 import io.sitemirror.worker.position.core.GroupFacts;
 import io.sitemirror.worker.position.core.PendingCommit;
@@ -18,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class RecordApplier implements OffsetsListener<TrackedPosition> {
     private final GroupTable table;
     private final AdvanceRunner advances;
-    private final OffsetTranslator offsets;
+
     private final long knownEndOffset;
     private final boolean stateMissing;
     private final BooleanSupplier isReplaying;
@@ -33,7 +32,6 @@ final class RecordApplier implements OffsetsListener<TrackedPosition> {
     RecordApplier(
             GroupTable table,
             AdvanceRunner advances,
-            OffsetTranslator offsets,
             long knownEndOffset,
             boolean stateMissing,
             BooleanSupplier isReplaying,
@@ -41,7 +39,7 @@ final class RecordApplier implements OffsetsListener<TrackedPosition> {
         this.isImportCompleted = isImportCompleted;
         this.table = table;
         this.advances = advances;
-        this.offsets = offsets;
+
         this.knownEndOffset = knownEndOffset;
         this.stateMissing = stateMissing;
         this.isReplaying = isReplaying;
@@ -79,7 +77,7 @@ final class RecordApplier implements OffsetsListener<TrackedPosition> {
         TopicPartition partition = position.partition;
         boolean provisional = stateMissing && logged.historical();
         if (!translation && effectiveOffset >= knownEndOffset && position.group.isIncluded()) {
-            UnverifiedCommits.addCommit(position, commit.offset(), offsets);
+            UnverifiedCommits.addCommit(position, commit.offset());
         }
         if (effectiveOffset >= knownEndOffset
                 && !logged.historical()

@@ -165,13 +165,7 @@ public final class ShardEngine implements ShardReader.Target, StoredState, Excha
     @Override
     public OffsetsListener<?> createListener(long knownEndOffset) {
         return new RecordApplier(
-                table,
-                advances,
-                offsets,
-                knownEndOffset,
-                stateMissing,
-                () -> replaying,
-                reachability::isImportCompleted);
+                table, advances, knownEndOffset, stateMissing, () -> replaying, reachability::isImportCompleted);
     }
 
     @Override
