@@ -4,6 +4,7 @@ import io.sitemirror.worker.kafka.group.CoordinatorReplicas;
 import io.sitemirror.worker.position.session.ShardContext;
 import io.sitemirror.worker.position.session.ShardId;
 import io.sitemirror.worker.position.session.WriteDelay;
+import io.sitemirror.worker.position.store.HeapLimitException;
 import io.sitemirror.worker.topic.TopicNames;
 import java.util.List;
 import java.util.OptionalLong;
@@ -57,6 +58,13 @@ final class ShardProblem {
     }
 
     void reportLoadFailure(KafkaException failure) {
+        if (failure instanceof HeapLimitException) {
+            reportProblem(
+                    OptionalLong::empty,
+                    "their shard is not loaded: " + failure.getMessage() + ".",
+                    "Add workers, or raise -Xmx. The shard's stored state is kept.");
+            return;
+        }
         reportProblem(
                 OptionalLong::empty,
                 "their state cannot be loaded: " + failure,

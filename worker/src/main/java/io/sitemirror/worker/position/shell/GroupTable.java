@@ -27,7 +27,10 @@ final class GroupTable implements GroupListener {
     private static final int MAX_GROUP_COUNT = 50_000;
     private static final int MAX_POSITION_COUNT = 500_000;
 
-    /** A group gets this many positions even if other groups have exhausted the limit. */
+    private static final String HEAP_LIMIT_CAUSE =
+            "the worker's groups fill its heap. More workers or a larger heap raise that limit.";
+
+    /** A group gets this many positions even if other groups have exhausted the shard's limit. */
     private static final int GUARANTEED_POSITION_COUNT = 100;
 
     /** Names one part of a group's subscription. */
@@ -53,11 +56,12 @@ final class GroupTable implements GroupListener {
     final ClampedAdvances clampedAdvances;
     final KnownTopics knownTopics;
     final Scheduler clock;
+    final HeapBudget heap;
 
     private final Map<TopicPartition, List<TrackedPosition>> positionsByPartition = PartitionMaps.createMap();
     private final Map<GroupSettings, GroupSettings> sharedSettings = new HashMap<>();
     private final LookupWaiters waiters;
-    private final HeapBudget heap;
+
     private final Consumer<TrackedPosition> onRemoved;
     private MirrorScope scope;
     private long offsetRetentionMs = GroupSettings.DEFAULT_OFFSET_RETENTION_MS;
@@ -173,7 +177,7 @@ final class GroupTable implements GroupListener {
     @Nullable
     TrackedGroup findOrCreateGroup(String name) {
         TrackedGroup group = groups.get(name);
-        if (group != null || (groups.size() < MAX_GROUP_COUNT && !heap.isExhausted())) {
+        if (group != null || (groups.size() < MAX_GROUP_COUNT && !heap.isExhausted(0))) {
             return group == null ? getOrCreateGroup(name) : group;
         }
         if ((reportedGroup == null || reportedGroup.exceededSizeLimit == null) && scope.includesGroup(name)) {
@@ -181,8 +185,8 @@ final class GroupTable implements GroupListener {
             reportSizeLimit(
                     reportedGroup,
                     "This and further new groups are not mirrored, because "
-                            + (heap.isExhausted()
-                                    ? "the worker's groups fill its heap. More workers or a larger heap raise that limit."
+                            + (heap.isExhausted(0)
+                                    ? HEAP_LIMIT_CAUSE
                                     : "one partition of __consumer_offsets is limited to " + MAX_GROUP_COUNT
                                             + " groups."));
         }
@@ -203,6 +207,10 @@ final class GroupTable implements GroupListener {
 
     /** Returns whether {@code group} may get a position beyond {@code addedCount} new ones, and reports the limit if not. */
     boolean admitsPosition(TrackedGroup group, int addedCount) {
+        if (heap.isExhausted(addedCount)) {
+            reportSizeLimit(group, "Further positions of this group are not mirrored, because " + HEAP_LIMIT_CAUSE);
+            return false;
+        }
         if (positionCount + addedCount < MAX_POSITION_COUNT
                 || group.getPositionCount() + addedCount < GUARANTEED_POSITION_COUNT) {
             return true;
@@ -212,6 +220,11 @@ final class GroupTable implements GroupListener {
                 "Further positions of this group are not mirrored, because one partition of __consumer_offsets is limited to "
                         + MAX_POSITION_COUNT + " positions.");
         return false;
+    }
+
+    void discardSubscriptions(TrackedGroup group) {
+        group.subscriptions.keySet().forEach(key -> subscriptionsToStore.add(new SubscriptionKey(group, key)));
+        group.subscriptions.clear();
     }
 
     void requestEvaluation(TrackedPosition position) {

@@ -99,6 +99,12 @@ final class TableCodec {
                     group.get().facts = StoredGroup.parseFrom(value);
                 }
             }
+            table.heap.requireRoomToRestore(
+                    groups.size(),
+                    groups.values().stream()
+                            .flatMap(group -> group.blocks.values().stream())
+                            .mapToLong(StoredPositionBlock::getPositionsCount)
+                            .sum());
             Map<CheckpointGeneration, VersionEntry> versions = new HashMap<>();
             for (Map.Entry<String, GroupRecords> group : groups.entrySet()) {
                 restoreGroup(table.getOrCreateGroup(group.getKey()), group.getValue(), records, versions);

@@ -173,6 +173,9 @@ public final class StateStore {
             Map<ByteBuffer, ByteBuffer> records = StateRecords.selectRecords(content);
             tombstones = StateFormat.removeOtherGroups(records, session.getShard()::containsGroup);
             progress = state.restoreState(records);
+        } catch (HeapLimitException e) {
+            session.fail(e);
+            return;
         } catch (IOException e) {
             session.fail(new KafkaException(
                     "Cannot decode " + session.getShard().getStatePartition() + ": " + e.getMessage(), e));
