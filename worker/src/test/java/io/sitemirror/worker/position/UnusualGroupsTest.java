@@ -2,10 +2,17 @@ package io.sitemirror.worker.position;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sitemirror.worker.position.query.GroupCommandClient;
+import io.sitemirror.worker.position.query.MoveRequest;
+import io.sitemirror.worker.position.query.MoveRequest.Mode;
+import io.sitemirror.worker.position.query.PositionsClient;
+import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Groups that cannot be mirrored, or that live briefly, cost the other groups nothing. */
@@ -67,6 +74,72 @@ class UnusualGroupsTest extends CommitScenario {
 
         assertThat(fetchPositions(JOBS.get(0))).containsOnly(5L);
         assertThat(mesh.sites).flatMap(AbstractSite::getProblemKinds).isEmpty();
+    }
+
+    /** Harbor fails just before its own eviction, and returns after the others' with the state that it has stored. */
+    @ParameterizedTest
+    @CsvSource({"true, 55", "true, 57", "true, 59", "false, 55", "false, 57", "false, 59"})
+    void returningSiteDoesNotRepeatACompletedDeletion(boolean byCommand, int delaySeconds) throws Exception {
+        String job = JOBS.get(0);
+        runJobs();
+        if (byCommand) {
+            createCommandClient().deleteGroup(job);
+        } else {
+            mesh.sites.forEach(site -> site.coordinator.commitOffset(job, site.getPartition(ORIGIN), null));
+        }
+        mesh.advanceSeconds(delaySeconds);
+        harbor.stopSite();
+        mesh.advanceSeconds(20);
+        north.commitPosition(job, ORIGIN, 5);
+        mesh.advanceSeconds(20);
+
+        mesh.restoreAll();
+        mesh.advanceSeconds(40);
+
+        assertThat(fetchPositions(job)).containsOnly(5L);
+        assertThat(mesh.sites).flatMap(AbstractSite::getProblemKinds).isEmpty();
+    }
+
+    /** Both runs must have the generation of the deletion, or one of them deletes the other's offsets. */
+    @Test
+    void runsOnBothSidesOfACutKeepTheirOffsetsAfterADeletion() throws Exception {
+        String job = JOBS.get(0);
+        runJobs();
+        createCommandClient().deleteGroup(job);
+        mesh.advanceSeconds(57);
+        mesh.isolateSite(harbor);
+        harbor.killWorkers();
+        mesh.advanceSeconds(20);
+        north.commitPosition(job, ORIGIN, 5);
+        harbor.restoreWorkers();
+        mesh.advanceSeconds(10);
+        harbor.commitPosition(job, "harbor", 7);
+        mesh.advanceSeconds(20);
+
+        mesh.restoreAll();
+        mesh.advanceSeconds(40);
+
+        assertThat(north.fetchPosition(job, ORIGIN)).isEqualTo(5);
+        assertThat(harbor.fetchPosition(job, "harbor")).isEqualTo(7);
+    }
+
+    @Test
+    void deletedGroupIsNewAlthoughKafkaKeepsItsEmptyRecord() throws Exception {
+        runConsumer(north, ORIGIN, 200);
+        createCommandClient().deleteGroup(GROUP);
+        mesh.advanceSeconds(3);
+
+        PositionsClient client = createCommandClient().client();
+        assertThat(client.planFailover(new MoveRequest(Mode.START_GATE, GROUP, null, "orders", Set.of()))
+                        .groups())
+                .isEmpty();
+        assertThat(client.areGroupsUnknownElsewhere(GROUP)).isTrue();
+        assertPositions(-1, -1, -1);
+    }
+
+    private GroupCommandClient createCommandClient() {
+        return new GroupCommandClient(
+                new SimulatedCommands(mesh, report -> {}).createClient(north), Duration.ofSeconds(30));
     }
 
     private void runJobs() {

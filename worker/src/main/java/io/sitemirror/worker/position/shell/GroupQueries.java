@@ -56,7 +56,7 @@ record GroupQueries(GroupTable table, PositionSummary summary, PartitionView vie
                             .toList());
         }
         for (TrackedGroup group : groups) {
-            if (!scope.includesGroup(group.getName()) || group.rehearsal) {
+            if (!scope.includesGroup(group.getName()) || group.rehearsal || UnusedGroups.isDeletedEverywhere(group)) {
                 continue;
             }
             if (request.getIncludeMembers() && hasVisibleMembers(group, peerSite)) {

@@ -183,10 +183,7 @@ public final class ShardEngine implements ShardReader.Target, StoredState, Excha
     public void discardBrokerState() {
         table.openCommitsSinceNanos.clear();
         for (TrackedGroup group : table.groups.values()) {
-            group.subscriptions
-                    .keySet()
-                    .forEach(key -> table.subscriptionsToStore.add(new GroupTable.SubscriptionKey(group, key)));
-            group.subscriptions.clear();
+            table.discardSubscriptions(group);
             group.listTracked().forEach(position -> position.openCommitCount = 0);
             table.applyEvent(group, new GroupEvent.OffsetsDiscarded());
         }
@@ -246,7 +243,10 @@ public final class ShardEngine implements ShardReader.Target, StoredState, Excha
     @Override
     public void importFacts(String sender, ReplicatedGroup facts) {
         unusedGroups.evictRestartedGroup(facts);
-        importer.importFacts(facts);
+        // A site that has retired the group sends only its report.
+        if (!facts.getUnused() || facts.getGeneration() != 0 || facts.getActiveUntilMs() != 0) {
+            importer.importFacts(facts);
+        }
         unusedGroups.recordReport(sender, facts);
     }
 

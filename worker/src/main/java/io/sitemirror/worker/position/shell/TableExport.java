@@ -17,6 +17,7 @@ import io.sitemirror.worker.position.session.ShardPosition;
 import io.sitemirror.worker.position.shell.VersionEntry.LegacyDetails;
 import io.sitemirror.worker.position.wire.CheckpointEncoder;
 import io.sitemirror.worker.position.wire.WireCheckpoint;
+import io.sitemirror.worker.proto.ReplicatedGroup;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -120,7 +121,7 @@ final class TableExport implements ShardExport {
             boolean returned = !returnedPositions.isEmpty() && returnedPositions.remove(position);
             if (position.isFactsEntry()) {
                 encodeFacts(position.group, encoder);
-            } else if (!position.removed && position.group.isIncluded()) {
+            } else if (!position.removed && position.group.isIncluded() && !UnusedGroups.isRetired(position.group)) {
                 encodePosition(position, returned || target.isReturnRequested(), encoder);
             }
         }
@@ -149,14 +150,17 @@ final class TableExport implements ShardExport {
             origins.forEach(origin -> encodeLegacySeeds(group, origin, encoder));
         } else if (!origins.isEmpty()
                 || group.listTracked().stream().anyMatch(position -> findOrigin(position.partition) != null)) {
-            encoder.addFacts(FactsCodec.encodeFacts(facts)
-                    .putAllInferredTopics(findInferredTopics(facts))
-                    .setGroup(group.getName())
+            // The target may have evicted a retired group, and would take its former deletion for a new one.
+            ReplicatedGroup.Builder message = UnusedGroups.isRetired(group)
+                    ? ReplicatedGroup.newBuilder()
+                    : FactsCodec.encodeFacts(facts)
+                            .putAllInferredTopics(findInferredTopics(facts))
+                            .addAllTopics(origins.stream()
+                                    .map(origin -> origin.toLocalPartition(target.getSite())
+                                            .topic())
+                                    .toList());
+            encoder.addFacts(message.setGroup(group.getName())
                     .setUnused(group.unusedSites.contains(table.getScope().site()))
-                    .addAllTopics(origins.stream()
-                            .map(origin ->
-                                    origin.toLocalPartition(target.getSite()).topic())
-                            .toList())
                     .build());
         }
     }

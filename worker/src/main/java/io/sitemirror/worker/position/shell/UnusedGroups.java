@@ -10,6 +10,10 @@ import java.util.stream.Stream;
 /**
  * Evicts the deleted and expired groups of which no site has an offset left. A group's checkpoints outlast its offsets only so
  * that its restart supersedes the offsets of other sites.
+ *
+ * <p>No two sites evict at the same time, and one can fail in between. A site therefore stops sending a group's facts and
+ * checkpoints as soon as the group is unused everywhere, and keeps the generation of {@code delete-group}, in which a new run
+ * must start, until the checkpoints' retention ends.
  */
 final class UnusedGroups {
     /** Lets every other site receive this one's report first. */
@@ -41,11 +45,21 @@ final class UnusedGroups {
         }
     }
 
+    /** Returns whether every site has reported {@code group} as unused, and it has not been used here since. */
+    static boolean isRetired(TrackedGroup group) {
+        return !group.unusedSites.isEmpty() && isUnusedEverywhere(group) && isUnusedLocally(group);
+    }
+
+    /** Returns whether {@code delete-group} has removed the offsets of all sites, so that the group counts as new. */
+    static boolean isDeletedEverywhere(TrackedGroup group) {
+        return isDeleted(group) && isRetired(group);
+    }
+
     /** The sender of {@code facts} may have evicted the group already, so that its new start would conflict with the former run. */
     void evictRestartedGroup(ReplicatedGroup facts) {
         TrackedGroup group = table.groups.get(facts.getGroup());
         if (group != null
-                && sinceNanos.containsKey(group)
+                && isRetired(group)
                 && !facts.getUnused()
                 && !FactsCodec.decodeFacts(facts).hasPendingDeletion()) {
             evictGroup(group);
@@ -62,7 +76,12 @@ final class UnusedGroups {
             if (nowNanos - Math.max(oldest.getValue(), outageNanos) < EVICTION_DELAY_NANOS) {
                 return;
             }
-            evictGroup(oldest.getKey());
+            TrackedGroup group = oldest.getKey();
+            if (group.isIncluded() && group.getFacts().generation() != 0) {
+                sinceNanos.remove(group);
+            } else {
+                evictGroup(group);
+            }
         }
     }
 
@@ -87,19 +106,25 @@ final class UnusedGroups {
     private void evictGroup(TrackedGroup group) {
         sinceNanos.remove(group);
         if (isUnusedLocally(group) && group.listTracked().stream().noneMatch(UnusedGroups::isChanging)) {
+            table.discardSubscriptions(group);
             table.applyEvent(group, new GroupEvent.Evicted());
         }
     }
 
-    private boolean isUnusedLocally(TrackedGroup group) {
-        return group.isUnused(table.clock.getCurrentTimeMillis())
-                && group.subscriptions.isEmpty()
-                && group.equals(table.groups.get(group.getName()));
+    /** Kafka keeps the record of an empty classic group after {@code delete-group} has removed its offsets. */
+    private static boolean isUnusedLocally(TrackedGroup group) {
+        return group.isUnused(group.owner.clock.getCurrentTimeMillis())
+                && (group.subscriptions.isEmpty() || (isDeleted(group) && !group.isShareGroup()))
+                && group.equals(group.owner.groups.get(group.getName()));
+    }
+
+    private static boolean isDeleted(TrackedGroup group) {
+        return group.getFacts().generation() != 0 && group.getFacts().activeUntilMs() == 0;
     }
 
     /** No site exports an excluded group. */
-    private boolean isUnusedEverywhere(TrackedGroup group) {
-        MirrorScope scope = table.getScope();
+    private static boolean isUnusedEverywhere(TrackedGroup group) {
+        MirrorScope scope = group.owner.getScope();
         return group.unusedSites.contains(scope.site())
                 && (!group.isIncluded() || group.unusedSites.containsAll(scope.configuredSites()));
     }
