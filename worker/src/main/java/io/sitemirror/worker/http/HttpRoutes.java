@@ -6,6 +6,7 @@ import io.sitemirror.worker.config.NamePattern;
 import io.sitemirror.worker.http.HttpEndpoints.GroupLookup;
 import io.sitemirror.worker.http.HttpEndpoints.GroupReadiness;
 import io.sitemirror.worker.position.query.FailoverReport;
+import io.sitemirror.worker.position.query.GroupMatcher;
 import io.sitemirror.worker.position.query.MoveRequest;
 import io.sitemirror.worker.status.AcceptedValues;
 import io.sitemirror.worker.status.ProblemRegistry;
@@ -148,10 +149,13 @@ final class HttpRoutes {
                                 + " is new at all sites, and starts by its reset policy."),
                         503);
             }
+            boolean excluded = report.groups().isEmpty()
+                    && !GroupMatcher.listNamedGroups(request.groupPattern()).stream()
+                            .allMatch(status.getConfig().groups()::isIncluded);
             return createReadinessResponse(
                     report.listReadinessFailures(acceptedStates),
                     report.listReadinessWarnings(),
-                    report.needsDecision(acceptedStates) ? 409 : 503);
+                    excluded || report.needsDecision(acceptedStates) ? 409 : 503);
         } finally {
             groupQueries.release();
         }

@@ -168,8 +168,19 @@ class DeclaredSubscriptionTest extends CommitScenario {
             mesh.advanceSeconds(1);
         }
 
-        assertThat(checkGate(READER, declaredInFile ? null : "orders").listReadinessFailures(Set.of()))
-                .isEmpty();
+        String topics = declaredInFile ? null : "orders";
+        FailoverReport refusal = checkGate(READER, topics);
+        assertThat(refusal.listReadinessFailures(Set.of()))
+                .singleElement()
+                .asString()
+                .contains("failover --topics");
+        assertThat(refusal.needsDecision(Set.of())).isTrue();
+        assertThat(east.fetchPosition(READER, ORIGIN))
+                .as("offset of a group that may be new")
+                .isEqualTo(-1);
+
+        moveGroup(READER, topics);
+        assertThat(checkGate(READER, topics).listReadinessFailures(Set.of())).isEmpty();
         assertThat(SimulatedMesh.SITE_NAMES)
                 .map(origin -> east.fetchPosition(READER, origin))
                 .containsOnly(0L);
@@ -258,6 +269,7 @@ class DeclaredSubscriptionTest extends CommitScenario {
                 .singleElement()
                 .asString()
                 .contains("accept=would_skip");
+        assertThat(checkGate(READER, "orders").needsDecision(Set.of())).isTrue();
     }
 
     private void runMembers(List<String> topics) {

@@ -171,7 +171,12 @@ public record FailoverReport(String target, List<String> unreachableSites, List<
      */
     public List<String> listReadinessFailures(Set<State> acceptedStates) {
         if (groups.isEmpty() && !acceptedStates.contains(State.NO_POSITION)) {
-            return List.of("No mirrored group matches the pattern." + describeDecision(List.of(State.NO_POSITION)));
+            String darkSites = unreachableSites.isEmpty()
+                    ? ""
+                    : " If it may have run at " + String.join(" or ", unreachableSites)
+                            + ", 'sitemirror failover --topics' gives it the log start.";
+            return List.of("No mirrored group matches the pattern." + darkSites
+                    + describeDecision(List.of(State.NO_POSITION)));
         }
         List<String> failures = new ArrayList<>();
         for (Group group : groups) {
@@ -192,12 +197,14 @@ public record FailoverReport(String target, List<String> unreachableSites, List<
 
     /** Returns whether waiting cannot end the readiness failures while the unreachable sites stay so. */
     public boolean needsDecision(Set<State> acceptedStates) {
-        Set<State> states = groups.stream()
+        List<Verdict.Cause> causes = groups.stream()
                 .flatMap(group -> selectRefusals(group, acceptedStates))
-                .map(finding -> finding.cause().getState())
-                .collect(Collectors.toSet());
-        return DECISION_STATES.containsAll(states)
-                && (!unreachableSites.isEmpty() || states.contains(State.SUBSCRIPTION_UNKNOWN));
+                .map(Verdict.Finding::cause)
+                .toList();
+        // A group without an offset gets one by a commit, or counts as new once all sites have reported it as unused.
+        boolean awaitsSites =
+                unreachableSites.isEmpty() && causes.stream().allMatch(Verdict.Cause.NEVER_COMMITTED::equals);
+        return !awaitsSites && causes.stream().map(Verdict.Cause::getState).allMatch(DECISION_STATES::contains);
     }
 
     private static Stream<Verdict.Finding> selectRefusals(Group group, Set<State> acceptedStates) {

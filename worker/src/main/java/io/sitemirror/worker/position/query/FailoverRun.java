@@ -24,7 +24,7 @@ public final class FailoverRun {
     /** A source compares each of them with every group. */
     private static final int MAX_SEEDED_TOPIC_COUNT = 1_000;
 
-    /** The start gate has no authentication, so it seeds no more groups at once than its concurrent requests can name. */
+    /** The start gate has no authentication, so it creates no group, and seeds no more at once than its concurrent requests can name. */
     private static final int MAX_GATE_GROUP_COUNT = 256;
 
     private final String target;
@@ -184,15 +184,15 @@ public final class FailoverRun {
                     .build());
         } else if (request.mode() != Mode.PREVIEW
                 && maySeed
-                && assessor.needsSeeds()
+                && (assessor.needsSeeds() || (request.mode().isMove() && assessor.mayHaveUnknownPosition()))
                 && !changesByGroup.getOrDefault(group, Set.of()).contains(Change.SEEDED)) {
             addCommand(group, GroupCommand.Kind.SEED);
         }
     }
 
-    /** A named group may have started at an unreachable site after that site's last update. */
+    /** A named group may have started at an unreachable site after that site's last update, or be new. Only an operator can tell. */
     private void seedUnknownGroups(MoveSites sites, Set<String> knownGroups) {
-        if (request.mode() != Mode.PREVIEW
+        if (request.mode().isMove()
                 && !unknownGroupsSeeded
                 && !sites.listUnreachableSources().isEmpty()) {
             unknownGroupsSeeded = true;

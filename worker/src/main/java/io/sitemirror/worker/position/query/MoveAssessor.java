@@ -200,10 +200,16 @@ final class MoveAssessor {
         return local.getDeletedAtLastSite();
     }
 
-    /** A group that is known to be new or deleted starts by its reset policy. */
+    /** A group that is new or deleted starts by its reset policy. */
     boolean needsSeeds() {
+        return local.getUnseededTopicsCount() > 0 && !hasNoPositionAnywhere();
+    }
+
+    /** Returns whether only an unreachable site can have an offset of the group's declared topics. */
+    boolean mayHaveUnknownPosition() {
         return local.getUnseededTopicsCount() > 0
-                && !(hasNoPositionAnywhere() && sites.listUnreachableSources().isEmpty());
+                && hasNoPositionAnywhere()
+                && !sites.listUnreachableSources().isEmpty();
     }
 
     /** Adds what is still on its way to the target, and what a dark origin can no longer send. */

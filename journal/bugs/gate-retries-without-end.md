@@ -1,0 +1,14 @@
+# The start gate answered 503 although waiting did not help
+
+**Found by** an independent model's test of positions.
+
+**Symptom.** After `delete-group` of a classic subscriber, the gate answered 503 until Kafka removed the empty group. With all sites reachable, so did `would skip`, `diverged`, `stateful streams` and an excluded group.
+
+**Cause.** A deleted group counted as new only once it was evicted, which its empty record prevented. 409 needed an unreachable site or `subscription unknown`.
+
+**Fix.** A group counts as new as soon as all sites have reported its deletion. The gate answers 409 if every refusal needs a decision. Only a group without any offset still gets 503 while all sites answer,
+because its first commit or the sites' reports end that state.
+
+**Cost.** None.
+
+**Tests.** `UnusualGroupsTest.deletedGroupIsNewAlthoughKafkaKeepsItsEmptyRecord`, `DeclaredSubscriptionTest.acceptedStateHidesNoOtherRefusal`.
