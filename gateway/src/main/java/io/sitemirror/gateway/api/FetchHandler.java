@@ -6,12 +6,14 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.sitemirror.gateway.log.FetchCursor;
 import io.sitemirror.gateway.log.FetchedPartition;
 import io.sitemirror.gateway.log.PartitionLog;
+import io.sitemirror.gateway.log.ResponseLimit;
 import io.sitemirror.gateway.log.UnmappedRecordException;
 import io.sitemirror.gateway.numbering.VirtualOffsets;
 import io.sitemirror.gateway.site.FetchRun;
 import io.sitemirror.gateway.transport.BrokerChannel;
 import io.sitemirror.gateway.transport.Reply;
 import io.sitemirror.gateway.transport.Request;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -37,9 +39,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class FetchHandler {
     private static final int MAX_LOCAL_BYTES = 8 << 20;
-    /** Rebuilt batches can exceed their input. Partitions beyond this size are fetched again. */
-    private static final int MAX_OUTPUT_BYTES = 2 * MAX_LOCAL_BYTES;
-
     private static final int MAX_WAIT_MS = 30_000;
     /** KafkaJS asks for 5 s, and rejoins its group only when all its fetches have returned. */
     private static final int MAX_PLACEHOLDER_WAIT_MS = 1_000;
@@ -250,12 +249,14 @@ final class FetchHandler {
         private Reply convertResponse(BrokerChannel.Response response) {
             try {
                 LocalFetchResponse local = new LocalFetchResponse(response.body());
-                long outputBytes = 0;
-                for (int index = 0; outputBytes < MAX_OUTPUT_BYTES && local.advance(); index++) {
+                ResponseLimit limit = new ResponseLimit(Math.min(body.maxBytes(), MAX_LOCAL_BYTES));
+                for (int index = 0; local.advance(); index++) {
                     Read read = findSentRead(index, local.getTopicId(), local.getPartitionIndex());
                     if (read != null) {
-                        convertPartition(read, local.getPartition());
-                        outputBytes += read.result().records.limit();
+                        convertPartition(read, local.getPartition(), limit);
+                        // Records that are not a part of the frame have been rebuilt or joined on the heap.
+                        ByteBuffer records = read.result().records;
+                        response.frame().chargeBytes(records.isDirect() ? 0 : records.capacity());
                     }
                 }
                 return new Reply(
@@ -287,7 +288,7 @@ final class FetchHandler {
             return sentReadsByLog.get(new LogId(topicId, partition));
         }
 
-        private void convertPartition(Read read, FetchedPartition local) {
+        private void convertPartition(Read read, FetchedPartition local, ResponseLimit limit) {
             PartitionLog log = read.getLog();
             FetchCursor cursor = read.reader().findCursor();
             Errors error = local.errorCode == Errors.NONE.code() ? Errors.NONE : Errors.forCode(local.errorCode);
@@ -304,7 +305,7 @@ final class FetchHandler {
                 setError(read.result(), moved ? Errors.NOT_LEADER_OR_FOLLOWER : error);
             } else if (cursor != null && log.isValid()) {
                 try {
-                    cursor.rewritePartition(local, read.result());
+                    cursor.rewritePartition(local, read.result(), limit);
                     read.reader().markDelivered();
                     read.progress().run.advanceTo(cursor.getPosition());
                 } catch (UnmappedRecordException e) {

@@ -1,8 +1,15 @@
 package io.sitemirror.gateway.log;
 
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
 
 /** Gives the records of a batch offsets that are not consecutive, as after an origin's marker or leader change. */
 final class BatchRebuilder {
@@ -10,14 +17,16 @@ final class BatchRebuilder {
 
     private BatchRebuilder() {}
 
-    /** Returns uncompressed batches with the records of {@code batch} from {@code position} on. They end where {@code ranges} do. */
-    static ByteBuffer rebuildBatch(ByteBuffer batch, List<OffsetRange> ranges, long position) {
+    /**
+     * Returns batches with the records of {@code batch} from {@code position} on. They end where {@code ranges} do, and keep
+     * the codec, so that they have about the size that the client and the memory budget allowed for {@code batch}.
+     */
+    static List<ByteBuffer> rebuildBatch(ByteBuffer batch, List<OffsetRange> ranges, long position) {
         RecordWalker records = new RecordWalker(batch);
-        ByteBuffer output = ByteBuffer.allocate(records.getPayload().limit()
-                + batch.getInt(RecordBatches.RECORD_COUNT_INDEX) * MAX_GROWTH_PER_RECORD
-                + ranges.size() * RecordBatches.HEADER_BYTES);
+        ByteBuffer output = ByteBuffer.allocate(
+                records.getPayload().limit() + batch.getInt(RecordBatches.RECORD_COUNT_INDEX) * MAX_GROWTH_PER_RECORD);
+        List<ByteBuffer> batches = new ArrayList<>(1);
         int rangeIndex = 0;
-        int batchIndex = -1;
         int recordCount = 0;
         long baseOffset = 0;
         long lastOffset = 0;
@@ -31,39 +40,46 @@ final class BatchRebuilder {
             if (virtualOffset < position) {
                 continue;
             }
-            if (batchIndex < 0 || range.getVirtualEnd() - baseOffset > Integer.MAX_VALUE) {
-                if (batchIndex >= 0) {
-                    finishBatch(output, batchIndex, baseOffset, lastOffset, recordCount);
-                }
-                batchIndex = output.position();
-                output.put(batch.slice(0, RecordBatches.HEADER_BYTES));
-                baseOffset = virtualOffset;
+            if (recordCount > 0 && range.getVirtualEnd() - baseOffset > Integer.MAX_VALUE) {
+                batches.add(createBatch(batch, output, baseOffset, lastOffset, recordCount));
+                output.clear();
                 recordCount = 0;
+            }
+            if (recordCount == 0) {
+                baseOffset = virtualOffset;
             }
             records.writeRecord(output, (int) (virtualOffset - baseOffset));
             lastOffset = virtualOffset;
             recordCount++;
         }
-        if (batchIndex >= 0) {
-            finishBatch(
-                    output,
-                    batchIndex,
-                    baseOffset,
-                    ranges.get(ranges.size() - 1).getVirtualEnd() - 1,
-                    recordCount);
+        if (recordCount > 0) {
+            long endOffset = ranges.get(ranges.size() - 1).getVirtualEnd();
+            batches.add(createBatch(batch, output, baseOffset, endOffset - 1, recordCount));
         }
-        return output.flip();
+        return batches;
     }
 
-    private static void finishBatch(ByteBuffer output, int index, long baseOffset, long lastOffset, int recordCount) {
-        ByteBuffer batch = output.slice(index, output.position() - index);
-        short attributes = batch.getShort(RecordBatches.ATTRIBUTES_INDEX);
+    /** Returns a batch with the other header fields of {@code original}, and the bytes before the position of {@code records}. */
+    private static ByteBuffer createBatch(
+            ByteBuffer original, ByteBuffer records, long baseOffset, long lastOffset, int recordCount) {
+        CompressionType codec = CompressionType.forId(
+                original.getShort(RecordBatches.ATTRIBUTES_INDEX) & RecordBatches.COMPRESSION_MASK);
+        ByteBufferOutputStream output =
+                new ByteBufferOutputStream(Math.min(original.limit(), RecordBatches.HEADER_BYTES + records.position()));
+        output.write(original.slice(0, RecordBatches.HEADER_BYTES));
+        try (OutputStream compressor =
+                Compression.of(codec).build().wrapForOutput(output, RecordBatch.MAGIC_VALUE_V2)) {
+            compressor.write(records.array(), records.arrayOffset(), records.position());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        ByteBuffer batch = output.buffer().flip();
         batch.putLong(RecordBatches.BASE_OFFSET_INDEX, baseOffset)
                 .putInt(RecordBatches.LENGTH_INDEX, batch.limit() - RecordBatches.PREFIX_BYTES)
                 .putInt(RecordBatches.LEADER_EPOCH_INDEX, RecordBatch.NO_PARTITION_LEADER_EPOCH)
-                .putShort(RecordBatches.ATTRIBUTES_INDEX, (short) (attributes & ~RecordBatches.COMPRESSION_MASK))
                 .putInt(RecordBatches.LAST_OFFSET_DELTA_INDEX, (int) (lastOffset - baseOffset))
                 .putInt(RecordBatches.RECORD_COUNT_INDEX, recordCount);
         RecordBatches.updateChecksum(batch);
+        return batch;
     }
 }

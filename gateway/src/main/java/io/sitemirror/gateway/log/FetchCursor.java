@@ -14,9 +14,6 @@ import org.jspecify.annotations.Nullable;
  * offset and leader epoch are outside its checksum, so they are replaced in the buffer. Not thread-safe.
  */
 public final class FetchCursor {
-    /** Rebuilt batches are not compressed, so a partition's output ends once it exceeds its input by this much. */
-    private static final int MAX_GROWTH_BYTES = 1 << 20;
-
     private final PartitionLog log;
     private long position;
     private long localOffset;
@@ -42,11 +39,12 @@ public final class FetchCursor {
      * Converts the broker's answer to a fetch at {@link #getLocalOffset}, into {@code result}, and advances. The result ends before a record
      * without a virtual offset, and omits a copy's markers and foreign records, and the batches below the position.
      *
+     * @param limit is shared by the partitions of one response. The result also ends before a batch that exceeds it.
      * @throws UnmappedRecordException if no record precedes the one without a virtual offset
      */
-    public void rewritePartition(FetchedPartition partition, FetchedPartition result) {
+    public void rewritePartition(FetchedPartition partition, FetchedPartition result, ResponseLimit limit) {
         if (partition.records.hasRemaining()) {
-            rewriteRecords(partition, result);
+            rewriteRecords(partition, result, limit);
         } else {
             result.abortedTransactions = partition.abortedTransactions == null ? null : List.of();
         }
@@ -56,16 +54,18 @@ public final class FetchCursor {
         result.lastStableOffset = position + Math.max(0, partition.lastStableOffset - localOffset);
     }
 
-    private void rewriteRecords(FetchedPartition partition, FetchedPartition result) {
+    private void rewriteRecords(FetchedPartition partition, FetchedPartition result, ResponseLimit limit) {
         ByteBuffer input = partition.records;
         Output output = new Output(input);
         AbortedTransactions transactions = new AbortedTransactions(partition.abortedTransactions);
         int index = 0;
         for (ByteBuffer batch = RecordBatches.sliceBatch(input, 0);
-                batch != null && output.size - MAX_GROWTH_BYTES < input.limit();
+                batch != null;
                 batch = RecordBatches.sliceBatch(input, index)) {
             try {
-                rewriteBatch(batch, index, output, transactions);
+                if (!rewriteBatch(batch, index, output, transactions, limit)) {
+                    break;
+                }
             } catch (UnmappedRecordException e) {
                 if (output.size == 0) {
                     throw e;
@@ -78,7 +78,9 @@ public final class FetchCursor {
         result.abortedTransactions = transactions.converted;
     }
 
-    private void rewriteBatch(ByteBuffer batch, int index, Output output, AbortedTransactions transactions) {
+    /** Returns false, without advancing, if the result would exceed {@code limit}. */
+    private boolean rewriteBatch(
+            ByteBuffer batch, int index, Output output, AbortedTransactions transactions, ResponseLimit limit) {
         List<OffsetRange> ranges = BatchMapper.mapBatch(log, batch);
         long localEnd = RecordBatches.getEndOffset(batch);
         long virtualStart = Long.MAX_VALUE;
@@ -97,20 +99,28 @@ public final class FetchCursor {
             long baseOffset = ranges.get(0).virtualOffset();
             // A consumer drops only the records below its position, but a batch can also start below the log start.
             if (ranges.size() == 1 && virtualStart <= Math.max(position, baseOffset)) {
+                if (!limit.tryAdd(batch.limit())) {
+                    return false;
+                }
                 batch.putLong(RecordBatches.BASE_OFFSET_INDEX, baseOffset)
                         .putInt(RecordBatches.LEADER_EPOCH_INDEX, RecordBatch.NO_PARTITION_LEADER_EPOCH);
                 output.addInput(index, batch.limit());
                 position = virtualEnd;
             } else {
                 BatchMapper.verifyChecksum(log, batch);
-                ByteBuffer rebuilt = BatchRebuilder.rebuildBatch(batch, ranges, Math.max(position, virtualStart));
-                output.addBuffer(rebuilt);
-                position = rebuilt.hasRemaining() ? virtualEnd : position;
+                List<ByteBuffer> rebuilt = BatchRebuilder.rebuildBatch(batch, ranges, Math.max(position, virtualStart));
+                if (!limit.tryAdd(
+                        rebuilt.stream().mapToInt(ByteBuffer::remaining).sum())) {
+                    return false;
+                }
+                rebuilt.forEach(output::addBuffer);
+                position = rebuilt.isEmpty() ? position : virtualEnd;
             }
             transactions.convertUpTo(localEnd, baseOffset);
         }
         minVirtualOffset = virtualEnd;
         localOffset = Math.max(localOffset, localEnd);
+        return true;
     }
 
     /** Each aborted transaction starts at the first returned batch that does not precede it. */

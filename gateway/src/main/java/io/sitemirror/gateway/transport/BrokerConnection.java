@@ -10,6 +10,7 @@ import io.sitemirror.gateway.monitoring.CloseReason;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import org.apache.kafka.common.message.ResponseHeaderData;
@@ -20,6 +21,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Matches a broker's responses to the requests. Any failure closes the connection and fails all requests. */
 final class BrokerConnection extends ChannelInboundHandlerAdapter implements BrokerChannel {
+    /** A broker answers these before it has accepted the client. */
+    private static final Set<ApiKeys> HANDSHAKE_APIS =
+            Set.of(ApiKeys.API_VERSIONS, ApiKeys.SASL_HANDSHAKE, ApiKeys.SASL_AUTHENTICATE);
+
     private record Call(ApiKeys api, short version, int correlationId, CompletableFuture<Response> result) {}
 
     private final ArrayDeque<Call> calls = new ArrayDeque<>(2);
@@ -28,8 +33,9 @@ final class BrokerConnection extends ChannelInboundHandlerAdapter implements Bro
     private @Nullable Throwable failure;
     private int nextCorrelationId;
     private boolean closedLocally;
+    private boolean accepted;
 
-    /** {@code onRequestLost} runs if the broker or the network ends the connection during a request. */
+    /** For {@code onRequestLost}, see {@link AcceptedClient#connectBroker}. */
     BrokerConnection(Channel channel, Runnable onRequestLost) {
         this.channel = channel;
         this.onRequestLost = onRequestLost;
@@ -77,6 +83,7 @@ final class BrokerConnection extends ChannelInboundHandlerAdapter implements Bro
             exceptionCaught(context, e);
             return;
         }
+        accepted = accepted || !HANDSHAKE_APIS.contains(calls.element().api());
         calls.remove().result().complete(new Response(body, frame));
     }
 
@@ -90,7 +97,7 @@ final class BrokerConnection extends ChannelInboundHandlerAdapter implements Bro
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-        if (!calls.isEmpty() && !closedLocally) {
+        if (accepted && !calls.isEmpty() && !closedLocally) {
             onRequestLost.run();
         }
         while (!calls.isEmpty()) {

@@ -9,12 +9,14 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.ssl.NotSslRecordException;
 import io.sitemirror.gateway.monitoring.CloseReason;
 import io.sitemirror.gateway.monitoring.Monitor;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
@@ -29,6 +31,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Passes a client's requests to its {@link RequestHandler}, and writes the responses in the same order. No request starts
  * while a response is unsent, and reading stops while requests are queued, so a client can hold only a few frames.
+ * As on a broker, the requests that precede a client's close are processed, and not answered.
  */
 final class ClientConnection extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
@@ -39,6 +42,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     private static final int MIN_BUDGETED_HEAP_BYTES = 4 << 10;
 
     private static final long HEAP_RETRY_MS = 20;
+
+    /** Once one of these is at the broker, a closed client has no reason to wait for its end, which can take minutes. */
+    private static final Set<ApiKeys> BLOCKING_APIS = Set.of(ApiKeys.FETCH, ApiKeys.JOIN_GROUP, ApiKeys.SYNC_GROUP);
 
     /** What the connections of one gateway share. */
     record Shared(Limits limits, MemoryBudget heapBudget, ClientRegistry clients, Monitor monitor) {}
@@ -58,6 +64,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     private boolean advancing;
     private boolean admitted;
     private boolean confirming;
+    /** Whether the client has closed the connection, and all its frames have been queued. */
+    private boolean inputEnded;
     /** While the first queued request waits for the heap budget, what it needs; otherwise 0. */
     private long awaitedHeapBytes;
 
@@ -93,6 +101,14 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         queuedFrames.add(frame);
         queuedBytes += frame.getContent().readableBytes();
         advanceRequests();
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof ChannelInputShutdownEvent) {
+            inputEnded = true;
+            closeIfDrained();
+        }
     }
 
     @Override
@@ -177,6 +193,17 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         decoder.setPaused(
                 channel,
                 queuedFrames.size() >= MAX_QUEUED_FRAME_COUNT || queuedBytes >= FrameDecoder.MIN_BUDGETED_BYTES);
+        closeIfDrained();
+    }
+
+    private void closeIfDrained() {
+        if (inputEnded
+                && queuedFrames.isEmpty()
+                && exchanges.stream()
+                        .allMatch(exchange ->
+                                BLOCKING_APIS.contains(exchange.request().getApi()))) {
+            channel.close();
+        }
     }
 
     private boolean canStartRequest() {
@@ -246,7 +273,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         Reply reply = Reply.NONE;
         try {
             reply = exchange.reply().join();
-            if (reply.body() == null) {
+            // A closed client answers a write with a reset, which would discard its remaining requests.
+            if (reply.body() == null || decoder.hasInputEnded()) {
+                reply.releaseSource();
                 return;
             }
             ChannelPromise write = channel.newPromise();

@@ -173,6 +173,7 @@ public final class EventLoops implements AutoCloseable {
         }
         FrameDecoder decoder = new FrameDecoder(requestBudget, shared.limits().maxRequestBytes());
         decoder.setPaused(channel, true);
+        channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
         ClientConnection connection = new ClientConnection(channel, decoder, shared);
         configureChannel(channel, tls, (InetSocketAddress) channel.remoteAddress(), decoder, connection);
         handlerFactory

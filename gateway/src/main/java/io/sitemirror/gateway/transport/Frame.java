@@ -7,26 +7,35 @@ import org.jspecify.annotations.Nullable;
 public final class Frame {
     private final ByteBuf content;
     private final @Nullable MemoryBudget budget;
+    private long reservedBytes;
 
-    /** {@code budget} has reserved the capacity of {@code content}, or is null. */
-    Frame(ByteBuf content, @Nullable MemoryBudget budget) {
+    Frame(ByteBuf content, @Nullable MemoryBudget budget, long reservedBytes) {
         this.content = content;
         this.budget = budget;
+        this.reservedBytes = reservedBytes;
     }
 
     /** Creates a frame that no budget counts. */
     public Frame(ByteBuf content) {
-        this(content, null);
+        this(content, null, 0);
     }
 
     ByteBuf getContent() {
         return content;
     }
 
+    /** Charges the budget, until {@link #release}, with {@code bytes} that were allocated to convert this frame. */
+    public void chargeBytes(long bytes) {
+        if (budget != null && bytes > 0) {
+            budget.reserve(bytes);
+            reservedBytes += bytes;
+        }
+    }
+
     /** Must be called exactly once. */
     public void release() {
-        if (budget != null) {
-            budget.release(content.capacity());
+        if (budget != null && reservedBytes > 0) {
+            budget.release(reservedBytes);
         }
         content.release();
     }

@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.RecvByteBufAllocator;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.util.UncheckedBooleanSupplier;
 import io.sitemirror.gateway.monitoring.CloseReason;
 import java.util.ArrayDeque;
@@ -36,6 +37,7 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
     private long completedFrameCount;
     private boolean paused;
     private boolean awaitingBudget;
+    private boolean inputEnded;
 
     FrameDecoder(MemoryBudget budget, int maxFrameBytes) {
         this.budget = budget;
@@ -55,6 +57,11 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
     /** Returns the index of the frame whose rest the peer has yet to send, or -1. */
     long getAwaitedFrameIndex() {
         return lengthByteCount > 0 && !paused && !awaitingBudget ? completedFrameCount : -1;
+    }
+
+    /** Returns whether the peer has closed the connection. Frames can still follow. */
+    boolean hasInputEnded() {
+        return inputEnded;
     }
 
     /** Frames that have already been read from the socket are still delivered. */
@@ -81,6 +88,17 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
         }
     }
 
+    /** The end of the input is passed on after the last frame. */
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof ChannelInputShutdownEvent) {
+            inputEnded = true;
+            decodeInputs(context);
+        } else {
+            context.fireUserEventTriggered(event);
+        }
+    }
+
     @Override
     public void handlerRemoved(ChannelHandlerContext context) {
         inputs.forEach(ByteBuf::release);
@@ -101,6 +119,9 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
             } else {
                 readContent(context, input);
             }
+        }
+        if (inputEnded && inputs.isEmpty()) {
+            context.fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
         }
     }
 
@@ -129,14 +150,14 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
         if (frame == null) {
             boolean budgeted = frameLength >= MIN_BUDGETED_BYTES;
             if (!budgeted && input.readableBytes() >= frameLength) {
-                deliverFrame(context, new Frame(input.readRetainedSlice(frameLength)));
+                deliverFrame(context, new Frame(input.readRetainedSlice(frameLength), budget, 0));
                 return;
             }
             if (budgeted && !(largeFrameAdmission.getAsBoolean() && budget.tryReserve(frameLength))) {
                 awaitBudget(context);
                 return;
             }
-            frame = new Frame(context.alloc().ioBuffer(frameLength, frameLength), budgeted ? budget : null);
+            frame = new Frame(context.alloc().ioBuffer(frameLength, frameLength), budget, budgeted ? frameLength : 0);
             partialFrame = frame;
         }
         ByteBuf content = frame.getContent();
@@ -172,7 +193,8 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
     }
 
     private void updateAutoRead(Channel channel) {
-        channel.config().setAutoRead(!paused && !awaitingBudget);
+        // With epoll, Netty closes a channel that resumes reading after the end of its input.
+        channel.config().setAutoRead(!paused && !awaitingBudget && !inputEnded);
     }
 
     @SuppressWarnings("deprecation") // Netty's allocators return only the deprecated type of handle.

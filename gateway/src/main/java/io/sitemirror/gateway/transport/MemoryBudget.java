@@ -21,6 +21,11 @@ final class MemoryBudget {
                 > reserveBytes;
     }
 
+    /** Counts memory that is already allocated, even beyond the total. */
+    void reserve(long bytes) {
+        availableBytes.addAndGet(-bytes);
+    }
+
     void release(long bytes) {
         availableBytes.addAndGet(bytes);
     }

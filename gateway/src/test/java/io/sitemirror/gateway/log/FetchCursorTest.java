@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.apache.kafka.common.Uuid;
@@ -21,6 +22,8 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class FetchCursorTest {
     @Property(tries = 300)
@@ -31,7 +34,7 @@ class FetchCursorTest {
         FetchCursor cursor = openCursor(simulated, startPosition);
         List<Long> offsets = new ArrayList<>();
         for (int count = 0; count < 200 && cursor.getLocalOffset() < simulated.getEndOffset(); count++) {
-            offsets.addAll(fetchOffsets(simulated, cursor));
+            offsets.addAll(fetchOffsets(simulated, cursor, random.nextInt(1 << random.nextInt(16))));
             // As after a reconnection to another gateway.
             cursor = random.nextInt(5) == 0 ? openCursor(simulated, cursor.getPosition()) : cursor;
         }
@@ -62,9 +65,47 @@ class FetchCursorTest {
         simulated.appendCopies(0, 107, 5);
         FetchedPartition local = simulated.fetchPartition(0);
         FetchedPartition result = new FetchedPartition();
-        cursor.rewritePartition(local, result);
+        cursor.rewritePartition(local, result, new ResponseLimit(Integer.MAX_VALUE));
         assertThat(result.records.array()).isSameAs(local.records.array());
         assertThat(result.highWatermark).isEqualTo(toPosition(112));
+    }
+
+    @ParameterizedTest
+    @EnumSource(CompressionType.class)
+    void rebuiltBatchKeepsItsCodecAndAboutItsSize(CompressionType codec) {
+        SimulatedLog simulated = new SimulatedLog(true);
+        FetchCursor cursor = openCursor(simulated, 0);
+        simulated.appendCopies(
+                codec,
+                SimulatedLog.SINK_PRODUCER_ID,
+                LongStream.range(0, 1_000)
+                        .mapToObj(index -> new OriginHeader(SimulatedLog.getTopicId(0), 0, index + index / 50))
+                        .toList());
+        FetchedPartition local = simulated.fetchPartition(0);
+        FetchedPartition result = new FetchedPartition();
+        cursor.rewritePartition(local, result, new ResponseLimit(Integer.MAX_VALUE));
+        MemoryRecords records = MemoryRecords.readableRecords(result.records);
+        assertThat(records.records()).hasSize(1_000);
+        assertThat(records.sizeInBytes()).isLessThan(local.records.limit() * 11 / 10);
+        assertThat(records.batches()).extracting(RecordBatch::compressionType).containsExactly(codec);
+    }
+
+    @Test
+    void batchesBeyondTheLimitAreLeftForTheNextFetch() {
+        SimulatedLog simulated = new SimulatedLog(true);
+        simulated.setReadBytes(10_000);
+        FetchCursor cursor = openCursor(simulated, 0);
+        simulated.appendCopies(0, 0, 1);
+        simulated.appendCopies(
+                CompressionType.ZSTD,
+                SimulatedLog.SINK_PRODUCER_ID,
+                List.of(
+                        new OriginHeader(SimulatedLog.getTopicId(0), 0, 1),
+                        new OriginHeader(SimulatedLog.getTopicId(0), 0, 3)));
+        simulated.appendCopies(0, 4, 1);
+        assertThat(fetchOffsets(simulated, cursor, 1)).containsExactly(toPosition(0));
+        assertThat(fetchOffsets(simulated, cursor, 1)).containsExactly(toPosition(1), toPosition(3));
+        assertThat(fetchOffsets(simulated, cursor, 1)).containsExactly(toPosition(4));
     }
 
     @Test
@@ -149,7 +190,8 @@ class FetchCursorTest {
         ByteBuffer bytes = local.records;
         int index = random.nextInt(RecordBatches.HEADER_BYTES, bytes.limit());
         bytes.put(index, (byte) (bytes.get(index) + random.nextInt(1, 256)));
-        assertThatThrownBy(() -> cursor.rewritePartition(local, new FetchedPartition()))
+        assertThatThrownBy(() ->
+                        cursor.rewritePartition(local, new FetchedPartition(), new ResponseLimit(Integer.MAX_VALUE)))
                 .hasMessageContaining("checksum");
     }
 
@@ -164,7 +206,7 @@ class FetchCursorTest {
         FetchedPartition local = simulated.fetchPartition(4);
         local.abortedTransactions = List.of(createTransaction(2, 8), createTransaction(3, 12), createTransaction(1, 0));
         FetchedPartition result = new FetchedPartition();
-        openCursor(simulated, toPosition(4)).rewritePartition(local, result);
+        openCursor(simulated, toPosition(4)).rewritePartition(local, result, new ResponseLimit(Integer.MAX_VALUE));
         assertThat(result.abortedTransactions)
                 .containsExactly(
                         createTransaction(1, toPosition(4)),
@@ -183,11 +225,15 @@ class FetchCursorTest {
                 new SearchingLookup(simulated).findLocalPosition(log, position).join());
     }
 
-    /** Reads one response with Kafka's decoder, as a consumer does. */
     private static List<Long> fetchOffsets(SimulatedLog simulated, FetchCursor cursor) {
+        return fetchOffsets(simulated, cursor, Integer.MAX_VALUE);
+    }
+
+    /** Reads one response with Kafka's decoder, as a consumer does. */
+    private static List<Long> fetchOffsets(SimulatedLog simulated, FetchCursor cursor, int maxBytes) {
         long position = cursor.getPosition();
         FetchedPartition result = new FetchedPartition();
-        cursor.rewritePartition(simulated.fetchPartition(cursor.getLocalOffset()), result);
+        cursor.rewritePartition(simulated.fetchPartition(cursor.getLocalOffset()), result, new ResponseLimit(maxBytes));
         List<Long> offsets = new ArrayList<>();
         for (RecordBatch batch : MemoryRecords.readableRecords(result.records).batches()) {
             batch.ensureValid();

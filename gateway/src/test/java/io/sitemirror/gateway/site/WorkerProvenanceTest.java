@@ -11,6 +11,7 @@ import io.sitemirror.gateway.log.FetchCursor;
 import io.sitemirror.gateway.log.FetchedPartition;
 import io.sitemirror.gateway.log.LocalPosition;
 import io.sitemirror.gateway.log.PartitionLog;
+import io.sitemirror.gateway.log.ResponseLimit;
 import io.sitemirror.gateway.log.SearchingLookup;
 import io.sitemirror.gateway.numbering.VirtualOffsets;
 import io.sitemirror.gateway.testing.SimulatedLog;
@@ -256,7 +257,8 @@ class WorkerProvenanceTest {
         PartitionLog log = openLog(simulated);
         FetchCursor cursor = new FetchCursor(log, position, findLocalPosition(simulated, log, position));
         FetchedPartition result = new FetchedPartition();
-        cursor.rewritePartition(simulated.fetchPartition(cursor.getLocalOffset()), result);
+        cursor.rewritePartition(
+                simulated.fetchPartition(cursor.getLocalOffset()), result, new ResponseLimit(Integer.MAX_VALUE));
         List<Long> offsets = new ArrayList<>();
         MemoryRecords.readableRecords(result.records).records().forEach(record -> offsets.add(record.offset()));
         offsets.removeIf(offset -> offset < position);

@@ -23,8 +23,10 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
@@ -111,6 +113,64 @@ class ClientConnectionTest {
                         .isEmpty();
             }
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {10, 100_000})
+    void processesTheRequestsThatPrecedeAClose(int requestBytes) throws Exception {
+        // The budget admits one large request at a time.
+        listen(new Limits(10, 10, MAX_REQUEST_BYTES, 1, LONG_TIMEOUT, LONG_TIMEOUT));
+        responder = request -> CompletableFuture.supplyAsync(
+                () -> Reply.NONE, CompletableFuture.delayedExecutor(5, TimeUnit.MILLISECONDS, loopExecutor));
+        try (RawClient client = RawClient.connect(port)) {
+            for (int count = 0; count < 50; count++) {
+                client.writeBytes(client.encodeRequest(
+                        new SaslAuthenticateRequestData().setAuthBytes(new byte[requestBytes]), 2));
+            }
+        }
+        await().until(() -> closedCount.get() == 1);
+        assertThat(startedCount).hasValue(50);
+    }
+
+    @Test
+    void closeOfAClientDoesNotWaitForItsJoin() throws Exception {
+        listen(Limits.DEFAULT);
+        responder = request -> new CompletableFuture<>();
+        try (RawClient client = RawClient.connect(port)) {
+            client.writeBytes(client.encodeRequest(new JoinGroupRequestData(), 5));
+        }
+        await().untilAsserted(() -> assertThat(closedCount).hasValue(1));
+    }
+
+    /** The broker closes the connection at a Produce request, as Kafka does at the first request of a client without SASL. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lostRequestIsReportedOnlyIfTheBrokerHadServedTheClient(boolean served) throws Exception {
+        listen(Limits.DEFAULT);
+        responder = request -> switch (request.getApi()) {
+            case PRODUCE -> CompletableFuture.failedFuture(new IOException("refused"));
+            case METADATA -> completedFuture(request.createReply(new MetadataResponseData()));
+            default -> echoRequest(request);
+        };
+        AtomicInteger lostCount = new AtomicInteger();
+        CompletableFuture<Throwable> failure = new CompletableFuture<>();
+        int gatewayPort = loops.listen(
+                new HostPort("127.0.0.1", 0),
+                null,
+                client -> client.connectBroker(new HostPort("127.0.0.1", port), null, lostCount::incrementAndGet)
+                        .thenCompose(broker -> (served
+                                        ? broker.sendRequest(createMetadataRequest(1), 4, "test")
+                                        : broker.sendRequest(new SaslAuthenticateRequestData(), 2, "test"))
+                                .thenCompose(unused -> broker.sendRequest(new ProduceRequestData(), 9, "test")))
+                        .handle((unused, cause) -> {
+                            failure.complete(cause);
+                            return createHandler();
+                        }));
+        try (RawClient client = RawClient.connect(gatewayPort)) {
+            assertThat(client.awaitClose()).isZero();
+        }
+        assertThat(failure.get()).hasMessageContaining("has ended");
+        assertThat(lostCount).hasValue(served ? 1 : 0);
     }
 
     @ParameterizedTest
