@@ -15,6 +15,7 @@ import io.sitemirror.worker.status.Readiness;
 import io.sitemirror.worker.status.SiteStatus;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -94,7 +95,8 @@ public final class SiteReadiness implements AutoCloseable {
 
     private List<String> describeStrandedRecords(Collection<String> unreachableSites) throws InterruptedException {
         try {
-            return describeStrandedRecords(fetchStatus(), unreachableSites, groups.countStrandedGroups());
+            Instant requestTime = Instant.now();
+            return describeStrandedRecords(fetchStatus(), requestTime, unreachableSites, groups.countStrandedGroups());
         } catch (IOException e) {
             return List.of("It is unknown which records of " + String.join(" and ", unreachableSites)
                     + " are missing at " + site + ". " + e.getMessage());
@@ -107,12 +109,15 @@ public final class SiteReadiness implements AutoCloseable {
     }
 
     static List<String> describeStrandedRecords(
-            SiteStatus status, Collection<String> unreachableSites, Map<String, Integer> strandedGroupCounts) {
+            SiteStatus status,
+            Instant requestTime,
+            Collection<String> unreachableSites,
+            Map<String, Integer> strandedGroupCounts) {
         List<String> warnings = new ArrayList<>();
         for (String origin : unreachableSites) {
             String since = status.flows().stream()
                     .filter(flow -> flow.origin().equals(origin) && flow.hasKnownLag())
-                    .map(flow -> Formats.formatTimeAgo(flow.lagMs()))
+                    .map(flow -> Formats.formatTimeBefore(requestTime, flow.lagMs()))
                     .findAny()
                     .orElse("an unknown time");
             warnings.add(
@@ -172,7 +177,8 @@ public final class SiteReadiness implements AutoCloseable {
         }
     }
 
-    private SiteStatus fetchStatus() throws IOException, InterruptedException {
+    /** Returns the status from the first worker that answers gateways. */
+    public SiteStatus fetchStatus() throws IOException, InterruptedException {
         List<String> failures = new ArrayList<>();
         for (HostPort worker : config.getSite(site).workers()) {
             try {

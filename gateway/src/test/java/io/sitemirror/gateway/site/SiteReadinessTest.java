@@ -8,6 +8,7 @@ import io.sitemirror.gateway.testing.FreePorts;
 import io.sitemirror.worker.status.SiteStatus;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -85,7 +86,7 @@ class SiteReadinessTest implements SiteReadiness.Groups {
     @Test
     void namesWhatIsStrandedAtAnUnreachableSite() {
         assertThat(SiteReadiness.describeStrandedRecords(
-                        createStatus(true, Map.of()), List.of("harbor"), Map.of("harbor", 2, "east", 1)))
+                        createStatus(true, Map.of()), Instant.EPOCH, List.of("harbor"), Map.of("harbor", 2, "east", 1)))
                 .satisfiesExactly(
                         warning -> assertThat(warning).contains("harbor does not answer", "an unknown time"),
                         warning -> assertThat(warning).contains("2 transactional groups of harbor"));

@@ -3,7 +3,7 @@ package io.sitemirror.worker.cli;
 import static io.sitemirror.worker.status.Formats.formatAge;
 import static io.sitemirror.worker.status.Formats.formatCount;
 import static io.sitemirror.worker.status.Formats.formatDuration;
-import static io.sitemirror.worker.status.Formats.formatTimeAgo;
+import static io.sitemirror.worker.status.Formats.formatTimeBefore;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.sitemirror.worker.config.ConfigReader;
@@ -23,6 +23,7 @@ import io.sitemirror.worker.status.SiteStatus;
 import io.sitemirror.worker.status.Table;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -86,12 +87,13 @@ final class StatusCommand implements Callable<Integer> {
                         "This host has the certificates of several sites; add --site or --all-sites.");
             }
             SiteClient client = connectToAnySite(clients);
+            Instant requestTime = Instant.now();
             if (hasViews) {
                 Views views = fetchViews(client, clients.get(0).getSite().config());
-                output.printReport(views, () -> printViews(views));
+                output.printReport(views, () -> printViews(views, requestTime));
             } else {
                 SiteStatus status = client.fetchStatus();
-                output.printReport(status, () -> printStatus(status));
+                output.printReport(status, () -> printStatus(status, requestTime));
             }
         } finally {
             clients.forEach(WorkerClient::close);
@@ -122,10 +124,10 @@ final class StatusCommand implements Callable<Integer> {
                         : null);
     }
 
-    private void printViews(Views views) {
+    private void printViews(Views views, Instant requestTime) {
         List<Section> sections = new ArrayList<>();
         if (views.allSites() != null) {
-            sections.addAll(SiteViews.describeOverview(views.allSites()));
+            sections.addAll(SiteViews.describeOverview(requestTime, views.allSites()));
             if (!views.allSites().problems().isEmpty()) {
                 sections.add(new Section(
                         "Problems at " + views.site(),
@@ -148,7 +150,7 @@ final class StatusCommand implements Callable<Integer> {
                 .toList();
     }
 
-    private void printStatus(SiteStatus status) {
+    private void printStatus(SiteStatus status, Instant requestTime) {
         output.printLine("Site " + status.site() + ", workers: "
                 + status.workers().stream()
                         .map(worker -> worker.address()
@@ -171,9 +173,9 @@ final class StatusCommand implements Callable<Integer> {
                     flow.activePartitionCount() + "/" + flow.partitionCount(),
                     flow.blockedPartitionCount(),
                     formatCount(Math.round(flow.recordsPerS())),
-                    formatBacklog(flow),
+                    formatBacklog(flow, requestTime),
                     formatAge(flow.lagMs()),
-                    formatTimeAgo(flow.lagMs()),
+                    formatTimeBefore(requestTime, flow.lagMs()),
                     formatRecovery(flow)
                 }));
         output.printTable(Table.of(
@@ -220,11 +222,11 @@ final class StatusCommand implements Callable<Integer> {
         return flow.backlogRecords() != null || flow.partitionCount() > 0;
     }
 
-    private static String formatBacklog(SiteStatus.Flow flow) {
+    private static String formatBacklog(SiteStatus.Flow flow, Instant requestTime) {
         if (flow.backlogRecords() != null) {
             return formatCount(flow.backlogRecords());
         }
-        return hasReports(flow) ? "unknown since " + formatTimeAgo(flow.backlogAgeMs()) : "unknown";
+        return hasReports(flow) ? "unknown since " + formatTimeBefore(requestTime, flow.backlogAgeMs()) : "unknown";
     }
 
     private static String formatUnsentRecords(SiteStatus.Peer peer) {

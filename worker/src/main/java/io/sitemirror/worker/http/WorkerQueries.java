@@ -16,6 +16,7 @@ import io.sitemirror.worker.status.Formats;
 import io.sitemirror.worker.status.Section;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -61,15 +62,16 @@ public final class WorkerQueries implements SiteQueries {
     @Override
     public Views describeSite() throws IOException {
         AuditCache.Snapshot snapshot = audits.getSnapshot(PAGE_AUDIT_INTERVAL);
-        List<Section> groups = new ArrayList<>(GroupViews.describeAffectedGroups(snapshot.audits()));
+        List<Section> groups = new ArrayList<>();
         groups.add(new Section(
                 "",
                 List.of(
                         snapshot.audits().isEmpty()
                                 ? "The groups are not assessed yet."
                                 : "Assessed " + Formats.formatDuration(snapshot.ageMs()) + " ago.")));
+        groups.addAll(GroupViews.describeAffectedGroups(snapshot.audits()));
         return new Views(
-                SiteViews.describeOverview(client.fetchOverview()),
+                SiteViews.describeOverview(Instant.now(), client.fetchOverview()),
                 groups,
                 SiteViews.describeTopics(client.site(), client.fetchTopics()));
     }

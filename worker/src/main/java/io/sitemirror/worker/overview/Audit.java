@@ -22,8 +22,9 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the loss of {@code lostSite} would mean now for the applications that move to {@code target}.
+ * What the loss of {@code lostSite} would mean for the applications that move to {@code target}.
  *
+ * @param requestTimeMs the wall-clock time at which the assessment began, and from which its ages count back
  * @param failures why the target is not prepared, each with its next action
  * @param lagMs of the lost site's records, or {@link SiteStatus.Flow#UNKNOWN_LAG_MS}
  * @param strandedRecordCount the lost site's offsets that the target lacks, or null if unknown
@@ -35,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 public record Audit(
         String lostSite,
         String target,
+        long requestTimeMs,
         List<String> failures,
         long lagMs,
         @Nullable Long strandedRecordCount,
@@ -59,7 +61,8 @@ public record Audit(
         }
     }
 
-    static Audit combineReports(SiteStatus status, TopicReport topics, AffectedGroups groups, Options options) {
+    static Audit combineReports(
+            long requestTimeMs, SiteStatus status, TopicReport topics, AffectedGroups groups, Options options) {
         String lostSite = groups.lostSite();
         Optional<SiteStatus.Flow> flow = status.flows().stream()
                 .filter(entry -> entry.origin().equals(lostSite))
@@ -78,6 +81,7 @@ public record Audit(
         return new Audit(
                 lostSite,
                 status.site(),
+                requestTimeMs,
                 failures,
                 flow.map(SiteStatus.Flow::lagMs).orElse(SiteStatus.Flow.UNKNOWN_LAG_MS),
                 flow.map(SiteStatus.Flow::backlogRecords).orElse(null),

@@ -5,7 +5,7 @@ import static io.sitemirror.worker.status.Formats.formatCount;
 import static io.sitemirror.worker.status.Formats.formatDuration;
 import static io.sitemirror.worker.status.Formats.formatNames;
 import static io.sitemirror.worker.status.Formats.formatState;
-import static io.sitemirror.worker.status.Formats.formatTimeAgo;
+import static io.sitemirror.worker.status.Formats.formatTimeBefore;
 
 import io.sitemirror.worker.position.query.Action;
 import io.sitemirror.worker.position.query.FailoverReport;
@@ -15,6 +15,7 @@ import io.sitemirror.worker.status.Formats;
 import io.sitemirror.worker.status.Section;
 import io.sitemirror.worker.status.Table;
 import io.sitemirror.worker.status.TopicStatus;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -34,7 +35,8 @@ public final class GroupViews {
     public static Section describeAudit(Audit audit) {
         List<String> lines = new ArrayList<>(audit.failures());
         lines.add("Records: " + audit.target() + " has those of " + audit.lostSite() + " until "
-                + formatTimeAgo(audit.lagMs()) + " (lag " + formatAge(audit.lagMs()) + "). Stranded after that: "
+                + formatTimeBefore(Instant.ofEpochMilli(audit.requestTimeMs()), audit.lagMs()) + " (lag "
+                + formatAge(audit.lagMs()) + "). Stranded after that: "
                 + formatCount(audit.strandedRecordCount()) + "."
                 + (audit.laggingTopics().isEmpty()
                         ? ""
@@ -63,7 +65,8 @@ public final class GroupViews {
 
     private static List<Section> describeAffectedGroups(Audit audit) {
         return describeGroups(
-                "Groups of " + audit.lostSite() + ", if they had to start at " + audit.target() + " now: "
+                "Groups of " + audit.lostSite() + ", if they had started at " + audit.target() + " at "
+                        + formatTimeBefore(Instant.ofEpochMilli(audit.requestTimeMs()), 0) + ": "
                         + formatCount(audit.totals().groupCount()),
                 audit.totals(),
                 audit.groups().stream()

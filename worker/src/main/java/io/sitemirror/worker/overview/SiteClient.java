@@ -33,6 +33,7 @@ public record SiteClient(Transport transport, String site, HostPort worker, Posi
     /** Returns one audit for each of {@code lostSites}, from a single query of the groups. */
     public List<Audit> auditLosses(List<String> lostSites, Audit.Options options)
             throws IOException, InterruptedException {
+        long requestTimeMs = System.currentTimeMillis();
         CompletableFuture<TopicReport> topicsResponse = sendRequest(OverviewService.SITE_TOPICS);
         SiteStatus status = fetchStatus();
         List<AffectedGroups> groups = positions.assessLosses(new LossRequest(
@@ -43,7 +44,7 @@ public record SiteClient(Transport transport, String site, HostPort worker, Posi
                 options.maxGroupCount()));
         TopicReport topics = waitForResponse(topicsResponse);
         return groups.stream()
-                .map(affected -> Audit.combineReports(status, topics, affected, options))
+                .map(affected -> Audit.combineReports(requestTimeMs, status, topics, affected, options))
                 .toList();
     }
 

@@ -2,12 +2,13 @@ package io.sitemirror.worker.overview;
 
 import static io.sitemirror.worker.status.Formats.formatAge;
 import static io.sitemirror.worker.status.Formats.formatCount;
-import static io.sitemirror.worker.status.Formats.formatTimeAgo;
+import static io.sitemirror.worker.status.Formats.formatTimeBefore;
 
 import io.sitemirror.worker.status.Section;
 import io.sitemirror.worker.status.SiteStatus;
 import io.sitemirror.worker.status.Table;
 import io.sitemirror.worker.status.TopicStatus;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -25,9 +26,9 @@ public final class SiteViews {
 
     private SiteViews() {}
 
-    public static List<Section> describeOverview(Overview overview) {
+    public static List<Section> describeOverview(Instant requestTime, Overview overview) {
         List<Section> sections = new ArrayList<>();
-        overview.outages().forEach(outage -> sections.add(describeOutage(outage, overview.sites())));
+        overview.outages().forEach(outage -> sections.add(describeOutage(outage, overview.sites(), requestTime)));
         sections.add(describeSites(overview));
         sections.add(describeFlows(overview.sites()));
         List<SiteTopic> topics = overview.sites().stream()
@@ -64,7 +65,7 @@ public final class SiteViews {
                                 .toList())));
     }
 
-    private static Section describeOutage(Overview.Outage outage, List<SiteSummary> sites) {
+    private static Section describeOutage(Overview.Outage outage, List<SiteSummary> sites, Instant requestTime) {
         String site = outage.site();
         String unreachableFrom = String.join(" and ", outage.unreachableFrom());
         if (!outage.dark()) {
@@ -86,7 +87,7 @@ public final class SiteViews {
                 "Site " + site + " is DARK: unreachable from " + unreachableFrom + ".",
                 List.of(
                         "Stranded: what was written there after "
-                                + formatTimeAgo(survivors.get(0).getLagMs(site))
+                                + formatTimeBefore(requestTime, survivors.get(0).getLagMs(site))
                                 + ". It arrives if the site returns with its disks.",
                         targets.isEmpty()
                                 ? "It is unknown which survivor holds more."

@@ -41,14 +41,16 @@ public final class Formats {
         return formatDuration(ageMs == SiteStatus.Flow.UNKNOWN_LAG_MS ? null : ageMs);
     }
 
-    /** Formats the time that lies {@code ageMs} back, which can be {@link SiteStatus.Flow#UNKNOWN_LAG_MS}. */
-    public static String formatTimeAgo(long ageMs) {
+    /**
+     * Formats the time at which an age began.
+     *
+     * @param requestTime when the age was requested. A later time would make the result too late.
+     * @param ageMs can be {@link SiteStatus.Flow#UNKNOWN_LAG_MS}
+     */
+    public static String formatTimeBefore(Instant requestTime, long ageMs) {
         return ageMs == SiteStatus.Flow.UNKNOWN_LAG_MS
                 ? "unknown"
-                : Instant.now()
-                        .minusMillis(ageMs)
-                        .truncatedTo(ChronoUnit.SECONDS)
-                        .toString();
+                : requestTime.minusMillis(ageMs).truncatedTo(ChronoUnit.SECONDS).toString();
     }
 
     /** Joins the first three of {@code names}, and counts the rest. */

@@ -94,6 +94,7 @@ class HttpEndpointsIT {
             Audit audit = new Audit(
                     "east",
                     "harbor",
+                    0,
                     List.of(),
                     0,
                     0L,

@@ -15,7 +15,17 @@ import org.junit.jupiter.params.provider.CsvSource;
 class AuditCacheTest {
     private static final Duration MAX_AGE = Duration.ofSeconds(10);
     private static final Audit AUDIT = new Audit(
-            "north", "east", List.of(), 0, 0L, 0, List.of(), List.of(), GroupTotals.countGroups(List.of()), List.of());
+            "north",
+            "east",
+            0,
+            List.of(),
+            0,
+            0L,
+            0,
+            List.of(),
+            List.of(),
+            GroupTotals.countGroups(List.of()),
+            List.of());
 
     private final Queue<Runnable> tasks = new ArrayDeque<>();
     private long timeMs;

@@ -8,6 +8,7 @@ import io.sitemirror.worker.position.query.FailoverReport.State;
 import io.sitemirror.worker.position.query.GroupTotals;
 import io.sitemirror.worker.position.query.MoveRequest;
 import io.sitemirror.worker.status.SiteStatus;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -70,16 +71,30 @@ class AuditTest {
         assertThat(listFailures()).hasSize(1);
     }
 
+    @Test
+    void printedTimesAreThoseOfTheAssessment() {
+        Audit audit = createAudit();
+
+        assertThat(GroupViews.describeAudit(audit).lines())
+                .anyMatch(line -> line.contains("east has those of north until 2026-05-01T12:00:00Z"));
+        assertThat(GroupViews.describeAffectedGroups(List.of(audit)).get(0).title())
+                .contains("2026-05-01T12:00:00Z");
+    }
+
     private List<String> listFailures() {
+        return createAudit().failures();
+    }
+
+    private Audit createAudit() {
         GroupTotals totals = new GroupTotals(1, Map.of(state.getAction(), 1), Map.of(state, 1), 0, 0, 0, 0);
         return Audit.combineReports(
-                        Statuses.createStatus("east", Map.of("north", 0L, "harbor", harborLagMs)),
-                        new TopicReport(List.of(new TopicReport.Origin("north", 2, 0, 0, List.of(), List.of("scans")))),
-                        new AffectedGroups("north", unreachableSites, totals, unverifiedGroupCount, List.of()),
-                        new Audit.Options(
-                                new MoveRequest(MoveRequest.Mode.PREVIEW, ".*", null, null, acceptedStates),
-                                producerTopic::equals,
-                                0))
-                .failures();
+                Instant.parse("2026-05-01T12:00:00.900Z").toEpochMilli(),
+                Statuses.createStatus("east", Map.of("north", 0L, "harbor", harborLagMs)),
+                new TopicReport(List.of(new TopicReport.Origin("north", 2, 0, 0, List.of(), List.of("scans")))),
+                new AffectedGroups("north", unreachableSites, totals, unverifiedGroupCount, List.of()),
+                new Audit.Options(
+                        new MoveRequest(MoveRequest.Mode.PREVIEW, ".*", null, null, acceptedStates),
+                        producerTopic::equals,
+                        0));
     }
 }

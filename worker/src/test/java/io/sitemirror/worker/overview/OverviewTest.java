@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sitemirror.worker.status.Section;
 import io.sitemirror.worker.status.SiteStatus;
 import io.sitemirror.worker.status.TopicStatus;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -78,7 +79,8 @@ class OverviewTest {
     }
 
     private static Section describeFirstSection(SiteSummary... sites) {
-        return SiteViews.describeOverview(Overview.combineSummaries(List.of(sites), List.of("north"), List.of()))
+        return SiteViews.describeOverview(
+                        Instant.EPOCH, Overview.combineSummaries(List.of(sites), List.of("north"), List.of()))
                 .get(0);
     }
 }
