@@ -57,6 +57,20 @@ tests:
         exp_samples:
           - {labels: '{source="north"}', value: 1}
 
+  - name: workers that know no age neither silence the alert for a dark site nor raise it beside a current one
+    interval: 1m
+    input_series:
+      - {series: 'sitemirror_checkpoint_age_seconds{site="east",source="north",instance="a"}', values: 1+60x5}
+      - {series: 'sitemirror_checkpoint_age_seconds{site="east",source="north",instance="b"}', values: NaN NaN NaN}
+      - {series: 'sitemirror_checkpoint_age_seconds{site="east",source="harbor",instance="a"}', values: 1+0x5}
+      - {series: 'sitemirror_checkpoint_age_seconds{site="east",source="harbor",instance="b"}', values: NaN NaN NaN}
+      - {series: 'sitemirror_checkpoint_age_seconds{site="harbor",source="north",instance="a"}', values: NaN NaN NaN}
+    promql_expr_test:
+      - expr: count by (source) (ALERTS{severity="critical",alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{source="north"}', value: 2}
+
   - name: the retention alert follows a partition to its new owner
     interval: 1m
     input_series:

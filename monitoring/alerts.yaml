@@ -12,10 +12,11 @@ groups:
         annotations:
           summary: "No worker of {{ $labels.site }} is running and connected to its brokers."
 
-      # The other sites raise this one, because a dark site's own Prometheus may be dark too.
+      # The other sites raise this one, because a dark site's own Prometheus may be dark too. An unknown age (NaN) is not current.
       - alert: SiteMirrorSiteDark
         expr: |
-          min by (site, source) (sitemirror_checkpoint_age_seconds) > 30
+          min by (site, source) (sitemirror_checkpoint_age_seconds)
+            unless on (site, source) sitemirror_checkpoint_age_seconds <= 30
         for: 30s
         labels: {severity: critical}
         annotations:

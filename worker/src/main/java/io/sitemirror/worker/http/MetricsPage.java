@@ -14,6 +14,7 @@ import io.sitemirror.worker.status.WorkerSample;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 
 /** One worker's report in the Prometheus text format. No label holds a topic or group name, so cardinality is bounded. */
 final class MetricsPage {
@@ -36,7 +37,7 @@ final class MetricsPage {
         StoredAges ages = report.current().storedAges();
         page.addFlows(report.current().flows(), ages == null ? Set.of() : ages.firstCopyOrigins());
         page.addSizeMargins(report.current().sizeMarginsMs());
-        page.addCheckpoints(report.current().checkpoints());
+        page.addCheckpoints(otherSites, report.current().checkpoints());
         page.addLinks(budgets, report.current().traffic());
         page.addPeers(otherSites, report.current());
         page.addAudits(audits);
@@ -120,12 +121,17 @@ final class MetricsPage {
                         entry -> convertMarginToSeconds(entry.getValue()));
     }
 
-    private void addCheckpoints(List<CheckpointStatus> checkpoints) {
-        writer.createSeries(checkpoints, checkpoint -> Labels.of("source", checkpoint.source()))
+    private void addCheckpoints(List<String> otherSites, List<CheckpointStatus> checkpoints) {
+        Map<String, Double> agesS = new TreeMap<>();
+        otherSites.forEach(site -> agesS.put(site, Double.NaN));
+        checkpoints.forEach(checkpoint ->
+                agesS.put(checkpoint.source(), checkpoint.hasKnownAge() ? checkpoint.ageMs() / 1e3 : Double.NaN));
+        writer.createSeries(agesS.entrySet(), entry -> Labels.of("source", entry.getKey()))
                 .addGauge(
                         "checkpoint_age_seconds",
-                        "Time since all commits at the source were last known to be translated. Rises while nothing arrives. NaN while it is unknown.",
-                        checkpoint -> checkpoint.hasKnownAge() ? checkpoint.ageMs() / 1e3 : Double.NaN)
+                        "Time since all commits at the source were last known to be translated. Rises while nothing arrives. NaN while it is unknown, or the worker has no position shard.",
+                        Map.Entry::getValue);
+        writer.createSeries(checkpoints, checkpoint -> Labels.of("source", checkpoint.source()))
                 .addGauge("groups", "Groups whose positions are imported.", CheckpointStatus::groupCount)
                 .addGauge("group_conflicts", "Groups that advance at several sites.", CheckpointStatus::conflictCount)
                 .addGauge(

@@ -52,7 +52,10 @@ final class ProgressTracker {
     synchronized WorkerSample adjustSample(WorkerSample sample, long nowMs) {
         SiteAssignment assignment = membership.getAssignments().get().get(site);
         if (assignment == null) {
-            return sample;
+            // Without shards, the components' ages count from the worker's start.
+            return sample.withCheckpoints(sample.checkpoints().stream()
+                    .map(status -> status.withValidationAge(SiteStatus.Flow.UNKNOWN_LAG_MS))
+                    .toList());
         }
         Map<ProgressKey, Ownership> previous = ownerships;
         ownerships = new HashMap<>();
@@ -64,6 +67,9 @@ final class ProgressTracker {
                                 Kind.RECORDS, flow.origin(), flow.lagMs(), !flow.initialCopyPending())))
                         .toList(),
                 sample.checkpoints().stream()
+                        // A worker without position shards imports nothing, and so knows no age.
+                        .filter(status -> assignment.positionOwners().isEmpty()
+                                || assignment.positionOwners().contains(membership.getSelf()))
                         .map(status -> update.continueAge(status, sample.isConnectedTo(status.source())))
                         .toList(),
                 sample.traffic(),

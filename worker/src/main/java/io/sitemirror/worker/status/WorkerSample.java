@@ -39,6 +39,10 @@ public record WorkerSample(
         this(uptimeMs, flows, checkpoints, traffic, unsent, null);
     }
 
+    public WorkerSample withCheckpoints(List<CheckpointStatus> newCheckpoints) {
+        return new WorkerSample(uptimeMs, flows, newCheckpoints, traffic, unsent, storedAges, sizeMarginsMs);
+    }
+
     public WorkerSample withSizeMargins(Map<String, Long> marginsMs) {
         return new WorkerSample(uptimeMs, flows, checkpoints, traffic, unsent, storedAges, marginsMs);
     }

@@ -46,7 +46,7 @@ class MetricsPageTest {
 
         byte[] page = MetricsPage.render(
                         "harbor",
-                        List.of(),
+                        List.of("north"),
                         true,
                         List.of(),
                         new WorkerReport(sample, sample, Map.of(), List.of(), Map.of()),
@@ -55,6 +55,7 @@ class MetricsPageTest {
 
         String labels = "{origin=\"north\",site=\"harbor\"} ";
         assertThat(new String(page, UTF_8))
+                .contains("sitemirror_checkpoint_age_seconds{site=\"harbor\",source=\"north\"} NaN")
                 .contains("sitemirror_lag_seconds" + labels + expectedLag)
                 .contains("sitemirror_retention_margin_seconds" + labels + expectedMargin);
     }

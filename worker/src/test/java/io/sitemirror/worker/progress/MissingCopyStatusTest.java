@@ -189,7 +189,12 @@ class MissingCopyStatusTest {
             nowMs += elapsedMs;
             WorkerSample sample = createSample();
             WorkerSample ownerSample = new WorkerSample(
-                    nowMs, List.of(CURRENT_FLOW), List.of(), List.of(), List.of(), new StoredAges(Map.of(), Map.of()));
+                    nowMs,
+                    List.of(CURRENT_FLOW),
+                    List.of(new CheckpointStatus("north", 1, 0, 0, 0, 300, true)),
+                    List.of(),
+                    List.of(),
+                    new StoredAges(Map.of(), Map.of()));
             return SiteAggregator.aggregate(
                     "harbor",
                     List.of("north"),

@@ -77,6 +77,22 @@ class TakeoverStatusTest {
     }
 
     @Test
+    void ageIsUnknownWithoutAnAssignment() throws IOException {
+        membership.getAssignments().set(Map.of());
+
+        assertThat(getStatus(List.of()).checkpoints().get(0).hasKnownAge()).isFalse();
+    }
+
+    @Test
+    void workerWithoutPositionShardsReportsNoAgeOfItsOwn() throws IOException {
+        assignShards(OTHER, OTHER);
+
+        assertThat(tracker.adjustSample(createSample(List.of()), NOW_MS).checkpoints())
+                .isEmpty();
+        assertThat(getStatus(List.of()).checkpoints().get(0).ageMs()).isEqualTo(40_000);
+    }
+
+    @Test
     void ageContinuesAfterAPromptTakeover() throws IOException {
         storedTimeMs = NOW_MS - 4_500;
         assignShards(SELF, SELF);
