@@ -69,6 +69,7 @@ class SecuredDeploymentIT extends SecuredSitesTestBase {
         checkAcknowledgement();
 
         assertThat(harbor.stopWorker()).contains("Worker stopped").doesNotContain(harbor.password);
+        assertThat(harbor.runCommand(1, "check")).contains("FAILURE workers: Workers have run at this site");
         writeConfig(north, east);
         waitUntil(() -> assertThat(north.runCommand(0, "status"))
                 .contains("No problems.")

@@ -5,6 +5,7 @@ import io.sitemirror.worker.kafka.KafkaClients;
 import io.sitemirror.worker.kafka.ListenerProbe;
 import io.sitemirror.worker.kafka.fetch.BrokerRangeReader;
 import io.sitemirror.worker.kafka.fetch.RangeReader;
+import io.sitemirror.worker.progress.IncidentRecords;
 import io.sitemirror.worker.status.SiteStatus;
 import io.sitemirror.worker.topic.CopyConfigs;
 import io.sitemirror.worker.topic.RemoteTopic;
@@ -89,6 +90,9 @@ public final class ClusterCheck {
                     checkHeadroom(CatalogReader.readCatalog(reader, site, config), findings);
                 }
             }
+            if (status == null && topics.isReadable(CatalogLog.TOPIC)) {
+                checkStoppedSite(clients, topics, findings);
+            }
             new LoadCheck(topics, findings)
                     .run(admin, brokerIds, status != null && current ? status.links() : List.of());
         } catch (ExecutionException | KafkaException e) {
@@ -96,6 +100,18 @@ public final class ClusterCheck {
                     "brokers",
                     "A request to " + bootstrapServers + " failed: " + ExceptionUtils.getRootCauseMessage(e),
                     "Check that the brokers run, and the site's bootstrap.servers, security.protocol and credentials.");
+        }
+    }
+
+    /** Only workers create the catalog, so the site is past its first start. */
+    private static void checkStoppedSite(KafkaClients clients, SiteTopics topics, Findings findings) {
+        findings.addFailure(
+                "workers",
+                "Workers have run at this site, but none answers, so nothing is mirrored and their problems are unknown.",
+                "Start them with 'sitemirror worker', or correct the site's seed addresses.");
+        if (topics.isReadable(IncidentRecords.PARTITION.topic())) {
+            IncidentRecords.readOpenIncidents(clients)
+                    .forEach(incident -> StatusCheck.checkProblem(incident.toProblem(), findings));
         }
     }
 

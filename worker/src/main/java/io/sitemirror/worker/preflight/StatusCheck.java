@@ -1,5 +1,6 @@
 package io.sitemirror.worker.preflight;
 
+import io.sitemirror.worker.status.Problem;
 import io.sitemirror.worker.status.SiteStatus;
 import java.util.Set;
 
@@ -43,11 +44,14 @@ public final class StatusCheck {
         } else {
             findings.addSuccess("workers", answers + ".");
         }
-        status.problems()
-                .forEach(problem -> findings.addResult(
-                        ADVISORY_KINDS.contains(problem.kind()) ? Findings.Severity.WARNING : Findings.Severity.FAILURE,
-                        problem.kind(),
-                        problem.subject() + ": " + problem.cause(),
-                        problem.fix()));
+        status.problems().forEach(problem -> checkProblem(problem, findings));
+    }
+
+    static void checkProblem(Problem problem, Findings findings) {
+        findings.addResult(
+                ADVISORY_KINDS.contains(problem.kind()) ? Findings.Severity.WARNING : Findings.Severity.FAILURE,
+                problem.kind(),
+                problem.subject() + ": " + problem.cause(),
+                problem.fix());
     }
 }
