@@ -94,7 +94,9 @@ final class PartitionComparison {
             confirmedEndOffset = firstOffset;
         } else if (!header.topicId().equals(lastHeader.topicId())) {
             comparePendingRange.run();
-            unmatched.resolveAsDifferences();
+            // Records are unmatched only if the origin has that topic again, so a restore has undone its recreation.
+            // Their offsets are compared again from confirmedEndOffset, with the copy's later records of that topic.
+            unmatched.resolveAsLostTail();
             formerEndOffsets.put(lastHeader.topicId().toString(), confirmedEndOffset);
             firstOffset = Math.min(
                     header.offset(),
