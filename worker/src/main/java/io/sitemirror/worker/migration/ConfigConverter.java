@@ -15,13 +15,20 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.yaml.snakeyaml.DumperOptions;
 import org.yaml.snakeyaml.Yaml;
+import org.yaml.snakeyaml.nodes.Node;
+import org.yaml.snakeyaml.nodes.Tag;
+import org.yaml.snakeyaml.representer.Representer;
 
 /** Converts a MirrorMaker 2 configuration, or refuses one whose selection of data has no equivalent. */
 public final class ConfigConverter {
     /** Any other key may be a line of a multi-line secret whose continuation backslash is missing. */
     private static final Pattern PRINTABLE_KEY = Pattern.compile("[\\w>#-]+(\\.[\\w-]+)+|[a-z]{1,16}");
+
+    /** YAML needs no quotes for these, but the configuration reader would take them for a malformed list. */
+    private static final Pattern AMBIGUOUS_TEXT = Pattern.compile("^-|[,;]|[^!-~]");
 
     private static final Pattern STATE_NAME_KEY = Pattern.compile(
             "(.*\\.)?(offset\\.storage\\.topic|group\\.id|(source|target)\\.cluster\\.alias)|(.*->[^.]*\\.)?name");
@@ -93,7 +100,15 @@ public final class ConfigConverter {
         options.setDefaultFlowStyle(DumperOptions.FlowStyle.BLOCK);
         options.setDereferenceAliases(true);
         options.setSplitLines(false);
-        return new Conversion(new Yaml(options).dump(document), properties.getNotes(), ignoredKeys);
+        Representer representer = new Representer(options) {
+            @Override
+            protected Node representScalar(Tag tag, String value, DumperOptions.@Nullable ScalarStyle style) {
+                boolean quoted =
+                        tag.equals(Tag.STR) && AMBIGUOUS_TEXT.matcher(value).find();
+                return super.representScalar(tag, value, quoted ? DumperOptions.ScalarStyle.SINGLE_QUOTED : style);
+            }
+        };
+        return new Conversion(new Yaml(representer, options).dump(document), properties.getNotes(), ignoredKeys);
     }
 
     private Map<String, Object> convertFlow(FlowConverter flow) {

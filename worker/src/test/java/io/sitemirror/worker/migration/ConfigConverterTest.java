@@ -139,6 +139,16 @@ class ConfigConverterTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"driver app", "-driver", "driver;app", "driver's app"})
+    void keepsAGroupIdThatNeedsQuotes(String groupId) throws IOException {
+        convertText(ONE_FLOW + "groups = billing, " + groupId);
+
+        assertThat(List.of("billing", groupId, "driver"))
+                .filteredOn(config.groups()::isIncluded)
+                .containsExactly("billing", groupId);
+    }
+
     @Test
     void excludesCopiesWithAnotherSeparator() throws IOException {
         convertText(ONE_FLOW + "replication.policy.separator = -");
