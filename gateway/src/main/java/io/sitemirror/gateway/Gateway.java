@@ -50,7 +50,7 @@ public final class Gateway implements AutoCloseable {
     private volatile @Nullable Route latestRoute;
     private volatile @Nullable Route servedRoute;
     private @Nullable Route loadedRoute;
-    private @Nullable ActiveSite activeSite;
+    private volatile @Nullable ActiveSite activeSite;
 
     public Gateway(Deployment deployment, String routeName, List<ListenerOptions> options, int threadCount)
             throws IOException {
@@ -68,7 +68,9 @@ public final class Gateway implements AutoCloseable {
 
     /** Returns the generation whose site is loaded and serves clients, or null. */
     public @Nullable Route getServedRoute() {
-        return servedRoute;
+        Route route = latestRoute;
+        Route served = servedRoute;
+        return route != null && route.servesLike(served) ? route : served;
     }
 
     /** Completes after {@link #close}, or fails if the gateway cannot bind the ports of its route. */
@@ -80,11 +82,14 @@ public final class Gateway implements AutoCloseable {
         Route route = latestRoute;
         Map<String, Boolean> reachableSites = new TreeMap<>();
         siteWatchers.forEach((site, siteWatcher) -> reachableSites.put(site, siteWatcher.isReachable()));
+        ActiveSite loadedSite = activeSite;
         String reason = findRefusal(route);
         if (route != null && reason == null && !reachableSites.getOrDefault(route.activeSite(), false)) {
             reason = "The brokers of the active site " + route.activeSite() + " do not answer.";
-        } else if (route != null && reason == null && !route.equals(servedRoute)) {
+        } else if (route != null && reason == null && !route.servesLike(servedRoute)) {
             reason = "The gateway has not loaded site " + route.activeSite() + ", which needs its brokers and workers.";
+        } else if (route != null && reason == null && (loadedSite == null || !loadedSite.hasResponsiveWorker())) {
+            reason = "No worker of the active site " + route.activeSite() + " answers, so consumers cannot start.";
         }
         return new GatewayStatus(
                 routeName,
@@ -135,7 +140,7 @@ public final class Gateway implements AutoCloseable {
         if (route == null || findRefusal(route) != null) {
             listeners.refuseClients();
             leaveSite();
-        } else if (!route.equals(loadedRoute)) {
+        } else if (!route.servesLike(loadedRoute)) {
             followRoute(route);
         }
         if (route != null) {

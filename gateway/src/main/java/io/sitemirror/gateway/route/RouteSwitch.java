@@ -10,9 +10,11 @@ import io.sitemirror.worker.route.FormerMembers;
 import io.sitemirror.worker.route.Route;
 import io.sitemirror.worker.route.SiteSlots;
 import io.sitemirror.worker.status.ProblemRegistry;
+import io.sitemirror.worker.status.SiteStatus;
 import io.sitemirror.worker.topic.admin.TopicAppender;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
@@ -24,9 +26,10 @@ import org.slf4j.LoggerFactory;
 /** An operator's decision to serve a route from another site. */
 public final class RouteSwitch {
     private static final Logger LOG = LoggerFactory.getLogger(RouteSwitch.class);
-    private static final Duration REQUIRED_SITE_TIMEOUT = Duration.ofSeconds(20);
-    /** A dark site delays a switch by this much. */
-    private static final Duration OPTIONAL_SITE_TIMEOUT = Duration.ofSeconds(1);
+    /** The wait for a required site, and for a silent one that is not confirmed to be dark. */
+    private static final Duration SITE_TIMEOUT = Duration.ofSeconds(20);
+
+    private static final Duration SURVEY_INTERVAL = Duration.ofSeconds(1);
 
     /** The stored generation, and warnings about its site's workers and the records that it may lack. */
     public record Result(Route route, List<String> warnings) {}
@@ -62,9 +65,10 @@ public final class RouteSwitch {
                 System.currentTimeMillis());
         List<String> reachableSites;
         try (RouteWatcher watcher = new RouteWatcher(name, clientsBySite, new ProblemRegistry(), unused -> {})) {
-            long deadlineNanos = System.nanoTime() + REQUIRED_SITE_TIMEOUT.toNanos();
+            long deadlineNanos = System.nanoTime() + SITE_TIMEOUT.toNanos();
             while (true) {
-                reachableSites = watcher.awaitSites(OPTIONAL_SITE_TIMEOUT);
+                SiteSurvey survey = surveySites(watcher, deadlineNanos);
+                reachableSites = survey.reachableSites();
                 Route latest = watcher.getLatestRoute();
                 if (latest != null) {
                     route = latest.createSuccessor(route.activeSite(), sites, System.currentTimeMillis());
@@ -76,7 +80,7 @@ public final class RouteSwitch {
                 if (reachableSites.containsAll(requiredSites)) {
                     if (latest != null
                             && !latest.activeSite().equals(route.activeSite())
-                            && reachableSites.contains(latest.activeSite())) {
+                            && survey.isRunning(latest.activeSite())) {
                         awaitTarget(latest, route.activeSite());
                         route = latest.createSuccessor(route.activeSite(), sites, System.currentTimeMillis());
                     }
@@ -94,6 +98,33 @@ public final class RouteSwitch {
         }
         storeAtSites(route, reachableSites);
         return new Result(route, fetchWarnings(route.activeSite(), reachableSites));
+    }
+
+    /** Waits until every site has answered or is confirmed to be dark. A forced switch checks nothing, and does not wait. */
+    private SiteSurvey surveySites(RouteWatcher watcher, long deadlineNanos) throws InterruptedException {
+        while (true) {
+            List<String> sites = watcher.awaitSites(SURVEY_INTERVAL);
+            if (readinessTimeout == null || sites.containsAll(clientsBySite.keySet())) {
+                return new SiteSurvey(sites, List.of());
+            }
+            List<SiteStatus> statuses = fetchStatuses(sites);
+            SiteSurvey survey = new SiteSurvey(watcher.awaitSites(Duration.ZERO), statuses);
+            if (clientsBySite.keySet().stream().allMatch(survey::isDecided) || System.nanoTime() - deadlineNanos > 0) {
+                return survey;
+            }
+        }
+    }
+
+    private List<SiteStatus> fetchStatuses(List<String> sites) throws InterruptedException {
+        List<SiteStatus> statuses = new ArrayList<>();
+        for (String site : sites) {
+            try (SiteReadiness readiness = new SiteReadiness(deployment.getConfig(site), site)) {
+                statuses.add(readiness.fetchStatus());
+            } catch (IOException e) {
+                LOG.debug("The workers of {} do not answer", site, e);
+            }
+        }
+        return statuses;
     }
 
     private List<String> fetchWarnings(String site, List<String> reachableSites) throws InterruptedException {
@@ -128,7 +159,9 @@ public final class RouteSwitch {
 
     private void storeAtSites(Route route, List<String> reachableSites) throws IOException, InterruptedException {
         try (Admin admin = getClients(route.activeSite()).createAdmin("switch")) {
-            FormerMembers.removeMembers(admin, route);
+            if (route.arrivalGeneration() == route.generation()) {
+                FormerMembers.removeMembers(admin, route);
+            }
             storeRoute(route.activeSite(), route);
         } catch (KafkaException e) {
             throw new IOException("Cannot switch route '" + route.name() + "' to " + route.activeSite() + ": " + e, e);

@@ -67,6 +67,11 @@ public final class ActiveSite implements AutoCloseable {
         return context;
     }
 
+    /** Without a worker, consumers get neither their offsets nor the records of a new leader epoch. */
+    public boolean hasResponsiveWorker() {
+        return workers.hasResponsiveWorker();
+    }
+
     @Override
     public void close() {
         context.completeExceptionally(new IOException("The gateway has left this site"));

@@ -45,6 +45,7 @@ final class WorkerClient implements Workers, AutoCloseable {
     private List<HostPort> owners = List.of();
     private long nextQueryId;
     private boolean closed;
+    private volatile boolean anyResponsive;
 
     /** {@code transport} must have the certificate of {@code site}. */
     WorkerClient(Transport transport, Scheduler scheduler, String site, List<HostPort> seeds) {
@@ -58,6 +59,11 @@ final class WorkerClient implements Workers, AutoCloseable {
     /** Completes when a worker has answered for the first time. */
     CompletableFuture<Void> getConnected() {
         return connected;
+    }
+
+    /** Returns whether a worker has answered on a connection that is still open. */
+    boolean hasResponsiveWorker() {
+        return anyResponsive;
     }
 
     @Override
@@ -158,6 +164,7 @@ final class WorkerClient implements Workers, AutoCloseable {
             GatewayAnswer answer = GatewayAnswer.parseFrom(ByteBufUtil.getBytes(message));
             PendingQuery pending = sentQueries.remove(answer.getId());
             responsive = true;
+            anyResponsive = true;
             restartTimer();
             sendQueuedQueries();
             if (answer.getPositionOwnersCount() > 0) {
@@ -177,6 +184,7 @@ final class WorkerClient implements Workers, AutoCloseable {
         @Override
         public void onClose(Throwable cause) {
             responsive = false;
+            anyResponsive = peers.values().stream().anyMatch(peer -> peer.responsive);
             timer.cancel();
             List<PendingQuery> failed = new ArrayList<>(sentQueries.values());
             failed.addAll(queuedQueries);

@@ -246,6 +246,11 @@ final class GatewayFixture implements AutoCloseable {
         return address.toString();
     }
 
+    /** Returns why the first gateway's {@code /ready} fails, or null. */
+    String getUnreadyReason() {
+        return gateways.get(0).getStatus().unreadyReason();
+    }
+
     void stopGateway(int index) {
         gateways.get(index).close();
     }

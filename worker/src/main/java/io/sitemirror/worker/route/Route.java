@@ -63,6 +63,14 @@ public record Route(
         return other == null || ORDER.compare(this, other) > 0;
     }
 
+    /** Returns whether clients see no difference from {@code other}, as after a switch that only acknowledges the active site. */
+    public boolean servesLike(@Nullable Route other) {
+        return other != null
+                && activeSite.equals(other.activeSite)
+                && arrivalGeneration == other.arrivalGeneration
+                && slots.equals(other.slots);
+    }
+
     public int getActiveSlot() {
         return slots.sites().indexOf(activeSite);
     }
