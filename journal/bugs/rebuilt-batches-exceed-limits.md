@@ -8,6 +8,8 @@
 
 **Fix.** `BatchRebuilder` compresses with the batch's codec. `ResponseLimit` applies the client's limit to the output, with Kafka's exception for the first batch. The heap bytes of a response are charged to the budget until it is written.
 
+The first attempt used Kafka's stream compressor, and librdkafka then refused the batches as invalid: its guess of the decompressed size passed its limit. The workers' `BatchCompressor` declares that size.
+
 | Rejected by reasoning | Why |
 |---|---|
 | Only charging the uncompressed bytes | A first batch could still exceed the client's limit for good. |

@@ -1,15 +1,11 @@
 package io.sitemirror.gateway.log;
 
-import java.io.IOException;
-import java.io.OutputStream;
-import java.io.UncheckedIOException;
+import io.sitemirror.worker.kafka.produce.BatchCompressor;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.RecordBatch;
-import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
 
 /** Gives the records of a batch offsets that are not consecutive, as after an origin's marker or leader change. */
 final class BatchRebuilder {
@@ -64,16 +60,9 @@ final class BatchRebuilder {
             ByteBuffer original, ByteBuffer records, long baseOffset, long lastOffset, int recordCount) {
         CompressionType codec = CompressionType.forId(
                 original.getShort(RecordBatches.ATTRIBUTES_INDEX) & RecordBatches.COMPRESSION_MASK);
-        ByteBufferOutputStream output =
-                new ByteBufferOutputStream(Math.min(original.limit(), RecordBatches.HEADER_BYTES + records.position()));
-        output.write(original.slice(0, RecordBatches.HEADER_BYTES));
-        try (OutputStream compressor =
-                Compression.of(codec).build().wrapForOutput(output, RecordBatch.MAGIC_VALUE_V2)) {
-            compressor.write(records.array(), records.arrayOffset(), records.position());
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        ByteBuffer batch = output.buffer().flip();
+        ByteBuffer batch = BatchCompressor.compressBatch(
+                records.slice(0, records.position()), codec, ByteBuffer.allocate(original.limit()));
+        batch.put(0, original, 0, RecordBatches.HEADER_BYTES);
         batch.putLong(RecordBatches.BASE_OFFSET_INDEX, baseOffset)
                 .putInt(RecordBatches.LENGTH_INDEX, batch.limit() - RecordBatches.PREFIX_BYTES)
                 .putInt(RecordBatches.LEADER_EPOCH_INDEX, RecordBatch.NO_PARTITION_LEADER_EPOCH)

@@ -4,6 +4,7 @@ import static io.sitemirror.gateway.testing.SimulatedLog.toPosition;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.github.luben.zstd.Zstd;
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.gateway.numbering.VirtualOffsets;
 import io.sitemirror.gateway.testing.SimulatedLog;
@@ -88,6 +89,11 @@ class FetchCursorTest {
         assertThat(records.records()).hasSize(1_000);
         assertThat(records.sizeInBytes()).isLessThan(local.records.limit() * 11 / 10);
         assertThat(records.batches()).extracting(RecordBatch::compressionType).containsExactly(codec);
+        if (codec == CompressionType.ZSTD) {
+            byte[] frame = Utils.toArray(
+                    result.records, RecordBatches.HEADER_BYTES, records.sizeInBytes() - RecordBatches.HEADER_BYTES);
+            assertThat(Zstd.getFrameContentSize(frame)).isPositive();
+        }
     }
 
     @Test

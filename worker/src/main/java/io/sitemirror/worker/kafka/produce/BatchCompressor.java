@@ -18,10 +18,11 @@ import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
 
 /**
  * Compresses batches with LZ4 and zstd state that one thread reuses. Kafka's builder allocates that state per batch,
- * which costs more than compressing a one-record batch.
+ * which costs more than compressing a one-record batch. Its zstd frames also omit their decompressed size, without which
+ * librdkafka can refuse a batch that is well below {@code receive.message.max.bytes}.
  */
 @SuppressWarnings("ByteBufferBackingArray") // The buffers are slices of heap buffers, at position 0.
-final class BatchCompressor {
+public final class BatchCompressor {
     private static final ThreadLocal<BatchCompressor> INSTANCE = ThreadLocal.withInitial(BatchCompressor::new);
     private static final byte[] LZ4_END_MARK = new byte[Integer.BYTES];
     private static final int BUFFER_SIZE = 1 << 20;
@@ -47,7 +48,7 @@ final class BatchCompressor {
     }
 
     /** Returns the space for a batch header, followed by the compressed {@code records}, in {@code buffer} if it fits. */
-    static ByteBuffer compressBatch(ByteBuffer records, CompressionType codec, ByteBuffer buffer) {
+    public static ByteBuffer compressBatch(ByteBuffer records, CompressionType codec, ByteBuffer buffer) {
         try {
             return codec == CompressionType.LZ4 || codec == CompressionType.ZSTD
                     ? INSTANCE.get().compressRecords(records, codec, buffer)
