@@ -25,7 +25,7 @@ public interface PeerFeed {
     /** Returns when the first connection to {@code site} opened or the last one closed, or else when this worker started. */
     long getConnectionChangeNanos(String site);
 
-    /** Runs {@code listener} whenever a site becomes connected. */
+    /** Runs {@code listener} whenever a site becomes connected or disconnected. */
     void setConnectionListener(Runnable listener);
 
     /** Asks {@code peer} through the origin whether it has records for {@code request}. The only event is the end. */

@@ -31,7 +31,7 @@ final class SiteConnections {
         int count = site.connectionCount() + delta;
         boolean changed = count == 0 || site.connectionCount() == 0;
         sites.put(name, new Site(count, changed ? scheduler.getNanoTime() : site.changeNanos()));
-        if (changed && count > 0) {
+        if (changed) {
             scheduler.execute(listener);
         }
     }

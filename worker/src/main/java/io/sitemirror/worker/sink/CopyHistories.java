@@ -112,10 +112,20 @@ final class CopyHistories {
         // An end whose ID the chain lacks belongs to it only if the origin accepts the last record.
         long endId = event.history().identifyPosition(segmentId, position).historyId();
         if (divergence == null
-                && (event.followsBlock() || event.history().chain().stream().anyMatch(entry -> entry.id() == endId))) {
+                && (event.followsBlock()
+                        || hasOnlyStarted(position, recorder)
+                        || event.history().chain().stream().anyMatch(entry -> entry.id() == endId))) {
             recordHead(position, recorder);
         }
         return divergence;
+    }
+
+    /** A copy that continues after adopted records has a start position, but no record that could belong to another chain. */
+    private static boolean hasOnlyStarted(OriginPosition position, PartitionRecorder recorder) {
+        return recorder.getHistoryId() == HistoryEntry.NO_ID
+                && position.leaderEpoch() == OriginPosition.UNKNOWN_EPOCH
+                && recorder.getMap() instanceof OffsetMap map
+                && map.getLastRange() == null;
     }
 
     /**

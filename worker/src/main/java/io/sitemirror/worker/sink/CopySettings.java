@@ -1,10 +1,15 @@
 package io.sitemirror.worker.sink;
 
+import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.config.MigrationConfig.AdoptionChoice;
 import io.sitemirror.worker.config.StartPosition;
+import io.sitemirror.worker.history.HistoryEntry;
+import io.sitemirror.worker.offsetsync.PartitionRecorder;
 import io.sitemirror.worker.sink.divergence.AdoptionProbe;
+import io.sitemirror.worker.topic.AdoptedPrefix;
 import io.sitemirror.worker.topic.CopyRetention;
 import io.sitemirror.worker.topic.RemoteTopic;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the catalog and the configuration say about one copy.
@@ -44,6 +49,21 @@ record CopySettings(
     /** Returns whether records may be requested from peers, which also hold deleted topics. */
     boolean isEnabledForPeers() {
         return configured && !paused;
+    }
+
+    /**
+     * Returns the adopted prefix that ends at {@code position}, unless that end is known to belong to the origin's topic. A copy gets
+     * a history ID only from a subscription, which follows the {@link AdoptionProbe}.
+     */
+    @Nullable
+    AdoptedPrefix findUnconfirmedPrefix(int partition, @Nullable OriginPosition position, PartitionRecorder recorder) {
+        AdoptedPrefix prefix = topic.adoptedPrefixes().get(partition);
+        return prefix != null
+                        && prefix.originEnd().equals(position)
+                        && (prefix.maxTimestamp() >= 0 || adoptionChoice != AdoptionChoice.RESUME)
+                        && recorder.getHistoryId() == HistoryEntry.NO_ID
+                ? prefix
+                : null;
     }
 
     AdoptionProbe.Settings getAdoptionSettings() {

@@ -7,7 +7,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 
-/** Names the peers that hold records which a worker's copies lack, while the origin does not serve them. */
+/** Names the peers that hold, or may hold, records which a worker's copies lack, while the origin does not serve them. */
 final class LongerCopyReporter {
     static final String LONGER_COPY_AT_PEER = "longer_copy_at_peer";
 
@@ -17,6 +17,9 @@ final class LongerCopyReporter {
         }
     }
 
+    /** {@code confirmed} is false if the peer has not answered yet. */
+    private record Example(OriginPartition partition, boolean confirmed) {}
+
     private final ProblemRegistry problems;
     private Set<Source> reportedSources = Set.of();
 
@@ -24,14 +27,18 @@ final class LongerCopyReporter {
         this.problems = problems;
     }
 
-    void updateProblems(Collection<ShardWriter> shards, Collection<String> lostSites) {
-        Map<Source, OriginPartition> examples = new HashMap<>();
+    void updateProblems(Collection<ShardWriter> shards) {
+        Map<Source, Example> examples = new HashMap<>();
         for (ShardWriter shard : shards) {
             for (PartitionWriter writer : shard.getPartitions()) {
                 OriginPartition partition = writer.getQueue().getOrigin();
-                String peer = writer.getLongerCopySite(lostSites.contains(partition.site()));
+                String holder = writer.getLongerCopySite();
+                String peer = holder != null ? holder : writer.findAwaitedPeer();
                 if (peer != null) {
-                    examples.putIfAbsent(new Source(partition.site(), peer), partition);
+                    examples.merge(
+                            new Source(partition.site(), peer),
+                            new Example(partition, holder != null),
+                            (first, next) -> !first.confirmed() && next.confirmed() ? next : first);
                 }
             }
         }
@@ -42,11 +49,13 @@ final class LongerCopyReporter {
         examples.forEach((source, example) -> problems.report(
                 LONGER_COPY_AT_PEER,
                 source.getSubject(),
-                "Site %s has the longer copy of %s-%d, and possibly of other partitions that site %s does not serve."
+                "Site %s %s the longer copy of %s-%d, and possibly of other partitions that site %s does not serve."
                         .formatted(
                                 source.peer(),
-                                OriginPartition.getRemoteTopicName(example.site(), example.topic()),
-                                example.partition(),
+                                example.confirmed() ? "has" : "has not answered yet whether it has",
+                                OriginPartition.getRemoteTopicName(
+                                        source.origin(), example.partition().topic()),
+                                example.partition().partition(),
                                 source.origin()),
                 "Wait until the records are copied from there, which needs the workers and brokers of site %s. If site %s will never return, move it to lost-sites. To continue without the records, remove the flow from %s to %s."
                         .formatted(source.peer(), source.origin(), source.origin(), source.peer())));

@@ -3,7 +3,6 @@ package io.sitemirror.worker.sink;
 import static java.util.Objects.requireNonNull;
 
 import io.sitemirror.client.OriginPartition;
-import io.sitemirror.worker.config.MigrationConfig.AdoptionChoice;
 import io.sitemirror.worker.feed.GuardedFeed;
 import io.sitemirror.worker.feed.OriginFeed;
 import io.sitemirror.worker.feed.RecordFingerprint;
@@ -193,11 +192,16 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
                 && queue.isSubscribedTo(settings.topic().origin().topicId());
     }
 
-    /** See {@link UpstreamSelector#getLongerCopySite}. A new copy of a lost origin is shorter until a peer denies that. */
+    /** See {@link UpstreamSelector#getLongerCopySite}. */
     @Nullable
-    String getLongerCopySite(boolean originLost) {
-        String peer = upstreams.getLongerCopySite();
-        return peer == null && originLost && queue.getCopiedOffset() <= 0 ? upstreams.findAwaitedPeer() : peer;
+    String getLongerCopySite() {
+        return upstreams.getLongerCopySite();
+    }
+
+    /** See {@link UpstreamSelector#findAwaitedPeer}. */
+    @Nullable
+    String findAwaitedPeer() {
+        return upstreams.findAwaitedPeer();
     }
 
     boolean isBlocked() {
@@ -220,6 +224,9 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
         boolean exportEnded =
                 settings.topic().exported() && !newSettings.topic().exported();
         settings = newSettings;
+        if (exportEnded) {
+            upstreams.onExportEnded();
+        }
         UnstoredRecordProbe probe = recordProbe;
         if (probe != null && !canCountRecordsOf(previousOriginId)) {
             boundary.runTask(() -> probe.finishProbe(null));
@@ -541,15 +548,17 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
 
     /** Returns the adopted prefix if copying is about to continue at its unconfirmed end. */
     private @Nullable AdoptedPrefix findPrefixToProbe() {
-        AdoptedPrefix prefix =
-                adoptionProbed ? null : settings.topic().adoptedPrefixes().get(partition.partition());
+        AdoptedPrefix prefix = adoptionProbed
+                ? null
+                : settings.findUnconfirmedPrefix(
+                        partition.partition(),
+                        queue.getPosition(),
+                        getOpenCopy().recorder());
         return prefix != null
-                        && (prefix.maxTimestamp() >= 0 || settings.adoptionChoice() != AdoptionChoice.RESUME)
                         && isEnabled()
                         && prefix.originEnd()
                                 .topicId()
                                 .equals(settings.topic().origin().topicId())
-                        && prefix.originEnd().equals(queue.getPosition())
                 ? prefix
                 : null;
     }

@@ -116,7 +116,7 @@ final class SinkTask {
     void close() {
         subscriptions.forEach(Cancellable::cancel);
         shards.values().forEach(ShardWriter::close);
-        longerCopies.updateProblems(List.of(), List.of());
+        longerCopies.updateProblems(List.of());
     }
 
     private void reconcileShards() {
@@ -207,6 +207,7 @@ final class SinkTask {
 
     private void updateUpstreams() {
         shards.values().forEach(shard -> shard.getPartitions().forEach(PartitionWriter::updateUpstream));
+        longerCopies.updateProblems(shards.values());
     }
 
     private void runMaintenance() {
@@ -232,7 +233,7 @@ final class SinkTask {
             }
         }
         logCompletedTakeover(nowNanos);
-        longerCopies.updateProblems(shards.values(), config.get().lostSites());
+        longerCopies.updateProblems(shards.values());
         publishStatus(nowNanos);
     }
 

@@ -60,6 +60,7 @@ final class UpstreamSelector implements PeerSearch.Listener {
     private final Runnable onChange;
     private final PassedGapAudit audit;
     private final CurrentPeriods currentPeriods;
+    private final PeerAnswers answers;
     private @Nullable PeerSearch search;
 
     /** The gap that waits for {@link #search}, or null if that is not the reason for the search. */
@@ -93,8 +94,12 @@ final class UpstreamSelector implements PeerSearch.Listener {
 
     private long nextRelayNanos;
     private boolean hasSeveralPeers;
-    private boolean answered;
-    private boolean searchAnswered;
+
+    /** Whether the search has given up on a peer whose answer is still awaited. */
+    private boolean skipsAwaitedPeer;
+
+    /** The peer whose complete stream has been the result of the last search. */
+    private @Nullable String completedPeer;
 
     /** Whether an audit has followed the deletion of the origin topic, after which no gap requests one. */
     private boolean endAudited;
@@ -133,6 +138,7 @@ final class UpstreamSelector implements PeerSearch.Listener {
         audit = new PassedGapAudit(
                 context, queue, problems, settings, scopes, () -> createRequest(Verdict.NONE, null, null), guard);
         currentPeriods = new CurrentPeriods(context.peers(), queue.getOrigin());
+        answers = new PeerAnswers(context.peers(), queue.getOrigin());
         nextRelayNanos = context.scheduler().getNanoTime();
         nextSearchNanos = nextRelayNanos;
         searchNanos = nextRelayNanos;
@@ -150,10 +156,21 @@ final class UpstreamSelector implements PeerSearch.Listener {
         return longerCopySite == null && appending ? streamPeer : longerCopySite;
     }
 
-    /** Returns a connected peer while none has answered since the takeover, and null otherwise. */
+    /** Returns a connected peer that may hold records which this copy lacks while the origin is disconnected, or null. */
     @Nullable
     String findAwaitedPeer() {
-        return answered || !settings.get().isEnabledForPeers() ? null : findLastConnectedPeer();
+        CopySettings current = settings.get();
+        // Such a copy starts wherever the origin resolves its start position.
+        boolean awaitsStart = queue.getCopiedPosition() == null
+                && current.topic().exported()
+                && !current.getStart(getIndex()).equals(StartPosition.EARLIEST);
+        return current.isEnabledForPeers() && !awaitsStart ? answers.findAwaitedPeer() : null;
+    }
+
+    /** A peer serves further records once the origin cannot. */
+    void onExportEnded() {
+        answers.clear();
+        retryImmediately();
     }
 
     /** Returns whether the origin is unreachable, while a peer is connected. */
@@ -296,7 +313,8 @@ final class UpstreamSelector implements PeerSearch.Listener {
         if (following
                 && !relayed
                 && (originServes
-                        || (hasSeveralPeers
+                        || answers.isRequestOutdated(searchNanos)
+                        || ((hasSeveralPeers || skipsAwaitedPeer)
                                 && context.scheduler().getNanoTime() - searchNanos > ROTATION_INTERVAL_NANOS))) {
             following = false;
             reset();
@@ -337,7 +355,7 @@ final class UpstreamSelector implements PeerSearch.Listener {
                 checksTail = !stalled;
                 searchesInStall = stalled;
             }
-        } else if (context.scheduler().getNanoTime() - nextSearchNanos >= 0
+        } else if ((context.scheduler().getNanoTime() - nextSearchNanos >= 0 || answers.isRequestOutdated(searchNanos))
                 && context.peers().getPeers(origin).stream()
                         .anyMatch(peer -> context.peers().isConnected(peer)
                                 && (!exported || context.peers().isUnreachable(origin.site(), peer)))) {
@@ -368,14 +386,19 @@ final class UpstreamSelector implements PeerSearch.Listener {
         stream = subscription;
         longerCopySite = query.request().follow() ? null : query.peer();
         queue.continueFromPeer(subscription, settings.get().topic().origin().topicId(), start);
-        return new PeerStream(query.peer(), gap, start.lossEnd());
+        boolean growing = query.peer().equals(completedPeer) && start.restart() == null && start.lossEnd() == null;
+        completedPeer = null;
+        return new PeerStream(query, gap, start.lossEnd(), growing);
     }
 
     @Override
     public void onNoRecords(PeerSearch.Query query, CopyListener.End end) {
         boolean unreachable = end == CopyListener.End.UNREACHABLE;
         tailUnchecked |= unreachable;
-        searchAnswered |= !unreachable;
+        skipsAwaitedPeer |= unreachable && answers.isAwaited(query.peer());
+        if (!unreachable) {
+            addAnswer(query);
+        }
         if (query.request().origin().verdict() == Verdict.GONE && !endAudited) {
             endAudited = true;
             audit.requestAudit();
@@ -395,6 +418,17 @@ final class UpstreamSelector implements PeerSearch.Listener {
                 && !checksTail
                 && !(searchesInStall && query.request().target().lastRecord() == null)) {
             longerCopySite = query.peer();
+        }
+    }
+
+    /** Only a request for all records counts. */
+    private void addAnswer(PeerSearch.Query query) {
+        OriginState origin = query.request().origin();
+        if (query.request().acceptsGap()
+                && origin.start() == null
+                && (origin.verdict() == Verdict.NONE || origin.verdict() == Verdict.GONE)
+                && origin.successor() == null) {
+            answers.addAnswer(query.peer(), searchNanos, context.scheduler().getNanoTime());
         }
     }
 
@@ -486,6 +520,17 @@ final class UpstreamSelector implements PeerSearch.Listener {
         // Only the origin resolves another start position. Once it is gone, the copy gets all that a peer holds.
         boolean startsAtEarliest = current.getStart(getIndex()).equals(StartPosition.EARLIEST)
                 || (position == null && verdict == Verdict.GONE);
+        if (position != null && current.topic().adoptedPrefixes().containsKey(getIndex())) {
+            // The end of the adopted records is a start position, once the origin has confirmed it.
+            startsAtEarliest = current.findUnconfirmedPrefix(
+                            getIndex(), position, scopes.get().recorder())
+                    != null;
+            if (startsAtEarliest
+                    && verdict != Verdict.GONE
+                    && position.topicId().equals(topicId)) {
+                return null;
+            }
+        }
         TargetCopy target = null;
         if (position == null) {
             position = new OriginPosition(topicId, OriginPosition.UNKNOWN_EPOCH, 0);
@@ -499,9 +544,7 @@ final class UpstreamSelector implements PeerSearch.Listener {
                     startsAtEarliest,
                     queue.getHeldRecords().getDeclinedRecords());
         }
-        if (target == null
-                || (target.lastRecord() == null
-                        && current.topic().adoptedPrefixes().containsKey(getIndex()))) {
+        if (target == null) {
             return null;
         }
         OriginState origin = new OriginState(
@@ -521,7 +564,10 @@ final class UpstreamSelector implements PeerSearch.Listener {
                 .orElse(null);
     }
 
-    /** The stream of {@code followedPeer}, which is asked last, continues when its copy grows. */
+    /**
+     * The stream of {@code followedPeer}, which is asked last, continues when its copy grows. Such a request has no answer while
+     * there are no records, so an awaited peer gets a plain one first.
+     */
     private void startSearch(@Nullable CopyRequest request, @Nullable String followedPeer, boolean atGap) {
         reset();
         OriginPartition origin = queue.getOrigin();
@@ -533,7 +579,7 @@ final class UpstreamSelector implements PeerSearch.Listener {
             }
 
             peers.stream()
-                    .filter(peer -> !peer.equals(followedPeer))
+                    .filter(peer -> !peer.equals(followedPeer) || answers.isAwaited(peer))
                     .forEach(peer -> queries.add(new PeerSearch.Query(peer, request)));
             if (followedPeer != null) {
                 queries.add(new PeerSearch.Query(followedPeer, request.withFollow()));
@@ -542,7 +588,8 @@ final class UpstreamSelector implements PeerSearch.Listener {
         following = followedPeer != null;
         relayed = false;
         checksTail = false;
-        searchAnswered = false;
+        skipsAwaitedPeer = false;
+
         searchesInStall = false;
         hasSeveralPeers = peers.size() > 1;
         searchPosition = queue.getCopiedPosition();
@@ -552,7 +599,7 @@ final class UpstreamSelector implements PeerSearch.Listener {
 
     private void finishSearch() {
         queue.getHeldRecords().clearDeclinedRecords();
-        answered |= searchAnswered;
+        completedPeer = null;
         if (heldGap != null) {
             passedGap = heldGap;
         } else {
@@ -580,17 +627,23 @@ final class UpstreamSelector implements PeerSearch.Listener {
 
     /** Passes a peer's stream to the queue. */
     private final class PeerStream implements CopyListener {
+        private final PeerSearch.Query query;
         private final String peer;
         private final @Nullable Gap gap;
+
+        /** Whether the stream continues a complete one. The peer is then appending, so no later segment follows. */
+        private final boolean growing;
 
         /** The first history event applies it, so that the loss is recorded in the peer's history. */
         private @Nullable OriginPosition lossEnd;
 
         private boolean hasBlocks;
 
-        PeerStream(String peer, @Nullable Gap gap, @Nullable OriginPosition lossEnd) {
+        PeerStream(PeerSearch.Query query, @Nullable Gap gap, @Nullable OriginPosition lossEnd, boolean growing) {
+            this.query = query;
             this.gap = gap;
-            this.peer = peer;
+            this.growing = growing;
+            peer = query.peer();
             this.lossEnd = lossEnd;
         }
 
@@ -609,7 +662,6 @@ final class UpstreamSelector implements PeerSearch.Listener {
         @Override
         public void onBlock(RecordBlock block) {
             hasBlocks = true;
-            answered = true;
             longerCopySite =
                     !relayed && block.endOffset() > block.nextPosition().offset() ? peer : null;
             queue.onBlock(block);
@@ -618,8 +670,11 @@ final class UpstreamSelector implements PeerSearch.Listener {
         @Override
         public void onEnd(End end) {
             tailUnchecked |= end == End.INTERRUPTED;
-            answered |= end != End.INTERRUPTED;
             if (end != End.INTERRUPTED) {
+                completedPeer = peer;
+                if (!hasBlocks || growing) {
+                    addAnswer(query);
+                }
                 longerCopySite = end == End.UNSERVED_RECORDS ? peer : null;
                 queue.getHeldRecords().completePeerStream();
             }

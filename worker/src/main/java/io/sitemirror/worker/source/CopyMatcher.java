@@ -194,8 +194,9 @@ final class CopyMatcher implements CopySearch {
     private void addFirstRecordProbes() {
         IntStream ofTopic = listSegments().filter(index -> hasTopic(index, position.topicId()));
         if (!target.startsAtEarliest()) {
-            // Nothing relates a start position to the lost tail of an earlier segment.
-            ofTopic.filter(index -> getStart(index).offset() <= position.offset() || isFirstOfTopic(index))
+            // Nothing relates a start position to a lost tail that begins before it.
+
+            ofTopic.filter(index -> getStart(index).offset() < position.offset() || isFirstOfTopic(index))
                     .max()
                     .ifPresent(index -> probes.add(new Probe(Purpose.RECORDS_BY_EPOCHS, index, position)));
         } else if (origin.verdict() == Verdict.ACCEPTED) {

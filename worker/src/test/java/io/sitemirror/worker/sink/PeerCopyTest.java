@@ -85,10 +85,14 @@ class PeerCopyTest {
                 .filteredOn(problem -> problem.kind().equals(LongerCopyReporter.LONGER_COPY_AT_PEER))
                 .singleElement()
                 .returns("north at east", Problem::subject);
-        assertThat(sites.east.getProblemKinds()).doesNotContain(LongerCopyReporter.LONGER_COPY_AT_PEER);
+        // East's question waits behind the records.
+        assertThat(sites.east.problems.getProblems())
+                .extracting(Problem::cause)
+                .noneMatch(cause -> cause.contains("has the longer copy") && !cause.contains("has not answered"));
 
         sites.advanceMillis(60_000);
         assertHarborHas(3_005);
+        assertThat(sites.east.getProblemKinds()).doesNotContain(LongerCopyReporter.LONGER_COPY_AT_PEER);
         assertThat(sites.harbor.getProblemKinds()).doesNotContain(LongerCopyReporter.LONGER_COPY_AT_PEER);
     }
 

@@ -1,6 +1,7 @@
 package io.sitemirror.worker.sink;
 
 import io.netty.buffer.ByteBuf;
+import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.config.HostPort;
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.coordination.SiteAssignment;
@@ -11,6 +12,7 @@ import io.sitemirror.worker.feed.LinkFeed;
 import io.sitemirror.worker.feed.Payload;
 import io.sitemirror.worker.feed.PayloadWriter;
 import io.sitemirror.worker.kafka.fetch.LogReader;
+import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.link.ConnectionHandler;
 import io.sitemirror.worker.link.Service;
 import io.sitemirror.worker.link.Transport;
@@ -33,6 +35,7 @@ import io.sitemirror.worker.testing.SimulatedNetwork;
 import io.sitemirror.worker.testing.SimulatedProcess;
 import io.sitemirror.worker.testing.StaticMembership;
 import io.sitemirror.worker.testing.TestConfigs;
+import io.sitemirror.worker.topic.AdoptedPrefix;
 import io.sitemirror.worker.topic.CopyHistory;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
@@ -156,6 +159,7 @@ final class ThreeSiteFixture implements AutoCloseable {
         final SimulatedSettingsReader.Settings brokerSettings = new SimulatedSettingsReader.Settings();
         final Worker[] workers;
         private long createdMs = simulation.getCurrentTimeMillis();
+        private Map<Integer, AdoptedPrefix> adoptedPrefixes = Map.of();
         private int generation;
 
         Site(String name) {
@@ -186,11 +190,30 @@ final class ThreeSiteFixture implements AutoCloseable {
             setCopy(catalog.get().remoteTopics().get(COPY).origin(), false);
         }
 
+        /** Adopts the first {@code recordCount} records of partition 0, which has no gaps. The sink must not have started. */
+        void adoptRecords(int recordCount) {
+            List<LogRecord> records = north.getLog(0).getRecordHistory().subList(0, recordCount);
+            records.forEach(record -> getLog(0).appendRecords(List.of(record)));
+            OriginPosition end =
+                    new OriginPosition(north.getLog(0).getTopicId(), OriginPosition.UNKNOWN_EPOCH, recordCount);
+            adoptedPrefixes = Map.of(
+                    0,
+                    new AdoptedPrefix(
+                            recordCount, end, records.get(recordCount - 1).timestamp()));
+            receiveTopicList();
+        }
+
+        void restartWorkers() {
+            IntStream.range(0, workers.length).forEach(index -> restartWorker(index, () -> {}));
+            assignShards(0, workers.length - 1);
+        }
+
         /** Deletes the copy, and creates an empty one for the last known state of the origin. */
         void recreateCopy() {
             RemoteTopic copy = catalog.get().remoteTopics().get(COPY);
             catalog.set(new TopicCatalog(true, Map.of(), Map.of(), Map.of()));
             cluster.deleteTopic(COPY);
+            adoptedPrefixes = Map.of();
             advanceMillis(1_000);
             cluster.createTopic(COPY, partitionCount);
             createdMs = simulation.getCurrentTimeMillis();
@@ -209,7 +232,8 @@ final class ThreeSiteFixture implements AutoCloseable {
 
         private void setCopy(OriginTopic origin, boolean exported) {
             RemoteTopic copy = new RemoteTopic(origin, COPY, getLog(0).getTopicId(), partitionCount, 1_000, exported)
-                    .withHistory(new CopyHistory(true, 0, createdMs));
+                    .withHistory(new CopyHistory(true, 0, createdMs))
+                    .withAdoptedPrefixes(adoptedPrefixes);
             catalog.set(new TopicCatalog(true, Map.of(), Map.of(COPY, copy), Map.of()));
         }
 
