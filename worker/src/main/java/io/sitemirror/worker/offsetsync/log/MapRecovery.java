@@ -1,5 +1,10 @@
 package io.sitemirror.worker.offsetsync.log;
 
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.history.OriginHistory;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.Objects;
+import java.util.function.Supplier;
 import io.sitemirror.client.OriginHeader;
 import io.sitemirror.worker.kafka.fetch.ProducerState;
 import io.sitemirror.worker.offsetsync.DeletedEpochEnd;
@@ -42,7 +47,8 @@ public final class MapRecovery implements Cancellable {
     private @Nullable Map<Long, ProducerState> producerStates;
     private @Nullable DeletedEpochEnd deletedEpochEnd;
     private long firstMarkedOffset = Long.MAX_VALUE;
-    private boolean endsWithMarker;
+    private Supplier<@Nullable OriginHistory> historySource = () -> OriginHistory.EMPTY;
+ private boolean endsWithMarker;
     private boolean skipsLongInterval;
     private boolean cancelled;
 
@@ -62,6 +68,11 @@ public final class MapRecovery implements Cancellable {
 
     public void setDeletedRecord(@Nullable DeletedRecord record) {
         deletedRecord = record;
+    }
+
+    /** Sets the source of the origin's history, which is null while it loads. Only a long interval waits for it. */
+    public void setHistorySource(Supplier<@Nullable OriginHistory> source) {
+        historySource = source;
     }
 
     /** Lets {@code states} show a truncation below the log start. */
@@ -195,6 +206,27 @@ public final class MapRecovery implements Cancellable {
         }
     }
 
+    private static boolean continuesEpoch(OriginHeader header, @Nullable OriginPosition originEnd) {
+        return originEnd != null
+                && header.topicId().equals(originEnd.topicId())
+                && header.leaderEpoch() == originEnd.leaderEpoch()
+                && header.offset() >= originEnd.offset();
+    }
+
+    private static boolean isEpochReused(OriginHistory history, OriginPosition position) {
+        return history.listEntries().stream()
+                        .filter(entry -> entry.topicId().equals(position.topicId())
+                                && entry.leaderEpoch() == position.leaderEpoch())
+                        .count()
+                > 1;
+    }
+
+    private enum Probe {
+        SAME_EPOCH,
+        OTHER_EPOCH,
+        NO_RECORD
+    }
+
     /** One attempt to extend the valid part of a map to {@code endOffset}. */
     private final class Replay {
         private final OffsetMap storedMap;
@@ -204,7 +236,7 @@ public final class MapRecovery implements Cancellable {
         /** The gaps of the record that is being replayed. */
         private @Nullable GapHeader recordGaps;
 
-        private boolean tailFound;
+        
         private long repeatedOffset = -1;
 
         /** The first batch after the last record whose producer is not identified. */
@@ -246,15 +278,37 @@ public final class MapRecovery implements Cancellable {
                     });
         }
 
-        /** Maps the first record and the tail, and leaves the offsets between them to header searches. */
+        /**
+         * Maps the first record, the tail and each change of the origin's topic or leader epoch, and leaves the offsets between
+         * them to header searches. A lost tail ends at such a change, unless its replacement reuses the leader epoch.
+         */
         void replayEnds(long startOffset) {
+            replayUntilEpochChanges(startOffset, null);
+        }
+
+        /** Maps all records up to the first one that does not continue the leader epoch of {@code originEnd}. */
+        private void replayUntilEpochChanges(long startOffset, @Nullable OriginPosition originEnd) {
             scanHeaders(
                     startOffset,
                     (copyOffset, header) -> {
                         replayRecord(copyOffset, header);
-                        return false;
+                        return continuesEpoch(header, originEnd);
                     },
-                    nextOffset -> skipToTail(nextOffset, MIN_TAIL_OFFSET_COUNT));
+                    this::skipEpoch);
+        }
+
+        private void skipEpoch(long mappedEndOffset) {
+            OriginPosition originEnd = builder.getOriginEnd();
+            OriginHistory history = historySource.get();
+            if (originEnd == null || endOffset - mappedEndOffset <= MIN_TAIL_OFFSET_COUNT) {
+                replayFrom(mappedEndOffset);
+            } else if (history == null) {
+                reader.schedule(RETRY_BACKOFF, () -> skipEpoch(mappedEndOffset));
+            } else if (isEpochReused(history, originEnd)) {
+                replayUntilEpochChanges(mappedEndOffset, originEnd);
+            } else {
+                skipToTail(mappedEndOffset, MIN_TAIL_OFFSET_COUNT);
+            }
         }
 
         private void replayRecord(long copyOffset, OriginHeader header) {
@@ -282,24 +336,51 @@ public final class MapRecovery implements Cancellable {
                 replayFrom(mappedEndOffset);
                 return;
             }
+            probeRecord(endOffset - tailOffsetCount, result -> {
+                switch (result) {
+                    case SAME_EPOCH -> replayFrom(builder.getCopyEndOffset());
+                    case OTHER_EPOCH -> bisectEpoch(mappedEndOffset, endOffset - tailOffsetCount);
+                    case NO_RECORD -> skipToTail(mappedEndOffset, 2 * tailOffsetCount);
+                }
+            });
+        }
+
+        /** The last mapped leader epoch has no record from {@code otherEpochOffset} on. */
+        private void bisectEpoch(long mappedEndOffset, long otherEpochOffset) {
+            if (otherEpochOffset - mappedEndOffset <= MAX_REBUILT_OFFSET_COUNT) {
+                replayUntilEpochChanges(mappedEndOffset, builder.getOriginEnd());
+                return;
+            }
+            long middleOffset = (mappedEndOffset + otherEpochOffset) / 2;
+            probeRecord(middleOffset, result -> {
+                if (result == Probe.SAME_EPOCH) {
+                    bisectEpoch(builder.getCopyEndOffset(), otherEpochOffset);
+                } else {
+                    bisectEpoch(mappedEndOffset, middleOffset);
+                }
+            });
+        }
+
+        /** Skips to the first record from {@code startOffset} on if that continues the last mapped leader epoch. */
+        private void probeRecord(long startOffset, Consumer<Probe> onResult) {
+            AtomicReference<Probe> result = new AtomicReference<>(Probe.NO_RECORD);
+            long formerUnknownOffset = unknownOffset;
             scanHeaders(
-                    endOffset - tailOffsetCount,
+                    startOffset,
                     (copyOffset, header) -> {
-                        tailFound = true;
-                        unknownOffset = Long.MAX_VALUE;
-                        if (recordGaps != null) {
-                            builder.restoreLosses(recordGaps.losses(), copyOffset, header);
+                        boolean continues = continuesEpoch(header, builder.getOriginEnd());
+                        result.set(continues ? Probe.SAME_EPOCH : Probe.OTHER_EPOCH);
+                        unknownOffset = continues ? Long.MAX_VALUE : formerUnknownOffset;
+                        if (continues) {
+                            if (recordGaps != null) {
+                                builder.restoreLosses(recordGaps.losses(), copyOffset, header);
+                            }
+                            builder.skipTo(copyOffset);
+                            builder.addRecord(copyOffset, header.leaderEpoch(), header.offset());
                         }
-                        builder.skipToRecord(copyOffset, header);
                         return false;
                     },
-                    nextOffset -> {
-                        if (tailFound) {
-                            replayFrom(builder.getCopyEndOffset());
-                        } else {
-                            skipToTail(mappedEndOffset, 2 * tailOffsetCount);
-                        }
-                    });
+                    nextOffset -> onResult.accept(Objects.requireNonNull(result.get())));
         }
 
         private void scanHeaders(

@@ -204,17 +204,6 @@ public final class OffsetMapBuilder {
         addRecord(copyOffset, header.leaderEpoch(), header.offset());
     }
 
-    /**
-     * Adds a record and leaves the offsets before it unmapped. Does nothing if the record is of another incarnation,
-     * because the start of its segment is needed. A divergence in unmapped offsets can cause repeats, but no skip.
-     */
-    public void skipToRecord(long copyOffset, OriginHeader header) {
-        if (header.topicId().equals(getOriginTopicId()) && header.offset() >= originEndOffset) {
-            skipTo(copyOffset);
-            addRecord(copyOffset, header.leaderEpoch(), header.offset());
-        }
-    }
-
     public long getCopyEndOffset() {
         return copyEndOffset;
     }

@@ -143,8 +143,11 @@ public final class GapSearch {
             Segment later = gapSearch.segments.get(laterIndex);
             boolean awaitsRecord = later.copyOffset() >= search.map().getRecordsEndOffset()
                     && new OriginGap(position, later.start()).isLostTail();
-            if (precedesDivergence(position, later)
-                    && (awaitsRecord || gapSearch.mayBeInReplacement(position, laterIndex))) {
+            // A segment that was rebuilt from headers starts at an unknown point of divergence.
+            boolean mayPrecede = later.start().leaderEpoch() < 0
+                    ? position.leaderEpoch() >= 0 && !awaitsRecord
+                    : precedesDivergence(position, later);
+if (mayPrecede && (awaitsRecord || gapSearch.mayBeInReplacement(position, laterIndex))) {
                 long tailOffset = gapSearch.findUnreadRecord(later.start(), index);
                 long offset = Math.min(
                         Math.max(groupOffset, tailOffset),

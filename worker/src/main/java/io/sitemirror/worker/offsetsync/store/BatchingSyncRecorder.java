@@ -260,6 +260,8 @@ public final class BatchingSyncRecorder implements SyncRecorder {
                 }
             });
             recovery.skipLongInterval();
+            // This map is only provisional, so the sink does not wait for a second topic.
+            recovery.setHistorySource(() -> getHistory(partition.topicPartition()));
             recovery.start(getLatestMap(copy));
         }
 
@@ -274,6 +276,7 @@ public final class BatchingSyncRecorder implements SyncRecorder {
             recovery.expectFinalMarker();
             recovery.setDeletedRecord(deletedRecord);
             recovery.setProducerStates(producerStates);
+recovery.setHistorySource(() -> store.getHistories().findHistory(partition.topicPartition()));
             lastRecovery = recovery;
             return recovery;
         }
