@@ -117,7 +117,7 @@ public final class SiteReadiness implements AutoCloseable {
         for (String origin : unreachableSites) {
             String since = status.flows().stream()
                     .filter(flow -> flow.origin().equals(origin) && flow.hasKnownLag())
-                    .map(flow -> Formats.formatTimeBefore(requestTime, flow.lagMs()))
+                    .map(flow -> Formats.formatTimeBefore(requestTime, flow.computeCompleteAgeMs()))
                     .findAny()
                     .orElse("an unknown time");
             warnings.add(

@@ -175,7 +175,7 @@ final class StatusCommand implements Callable<Integer> {
                     formatCount(Math.round(flow.recordsPerS())),
                     formatBacklog(flow, requestTime),
                     formatAge(flow.lagMs()),
-                    formatTimeBefore(requestTime, flow.lagMs()),
+                    formatTimeBefore(requestTime, flow.computeCompleteAgeMs()),
                     formatRecovery(flow)
                 }));
         output.printTable(Table.of(

@@ -33,6 +33,7 @@ final class FeedChannel implements ConnectionHandler {
     private final Transport transport;
     private final Scheduler scheduler;
     private final CreditPool creditPool;
+    private final RecordHolds holds;
     private final SiteConnections siteConnections;
     private final ProblemRegistry problems;
     private final ReconnectingConnection connection;
@@ -50,11 +51,13 @@ final class FeedChannel implements ConnectionHandler {
             Scheduler scheduler,
             Transport transport,
             CreditPool creditPool,
+            RecordHolds holds,
             SiteConnections siteConnections,
             ProblemRegistry problems) {
         this.site = site;
         this.scheduler = scheduler;
         this.creditPool = creditPool;
+        this.holds = holds;
         this.siteConnections = siteConnections;
         this.problems = problems;
         subject = site + " " + worker.address();
@@ -133,7 +136,7 @@ final class FeedChannel implements ConnectionHandler {
     }
 
     private void startSession() {
-        session = new FeedSession(connection, scheduler, creditPool, this::reportOriginProblems);
+        session = new FeedSession(connection, scheduler, creditPool, holds, this::reportOriginProblems);
         streams.forEach(session::addStream);
         endOffsetPoller = new EndOffsetPoller(scheduler, streams, this::connectForEndOffsets)::close;
     }

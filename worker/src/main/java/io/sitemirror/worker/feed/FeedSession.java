@@ -29,6 +29,7 @@ final class FeedSession implements PayloadReader.Handler {
     private final Connection connection;
     private final Scheduler scheduler;
     private final Consumer<FeedEvent.Heartbeat> onHeartbeat;
+    private final RecordHolds holds;
     private final CreditPool.Window window;
     private final long openedNanos;
     private long caughtUpNanos = Long.MIN_VALUE;
@@ -43,7 +44,9 @@ final class FeedSession implements PayloadReader.Handler {
             Connection connection,
             Scheduler scheduler,
             CreditPool creditPool,
+            RecordHolds holds,
             Consumer<FeedEvent.Heartbeat> onHeartbeat) {
+        this.holds = holds;
         this.connection = connection;
         this.scheduler = scheduler;
         this.onHeartbeat = onHeartbeat;
@@ -138,6 +141,12 @@ final class FeedSession implements PayloadReader.Handler {
             }
         });
         caughtUpNanos = toSchedulerNanos(heartbeat.getCaughtUpMicros());
+        heartbeat
+                .getHoldsMap()
+                .forEach((origin, hold) -> holds.addHold(
+                        origin,
+                        new RecordHold(
+                                toSchedulerNanos(hold.getSinceMicros()), toSchedulerNanos(hold.getUntilMicros()))));
         for (long streamId : heartbeat.getStalledStreamIdsList()) {
             InboundStream stream = streamsById.get(streamId);
             if (stream != null) {

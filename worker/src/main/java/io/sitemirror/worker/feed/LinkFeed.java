@@ -27,6 +27,7 @@ public final class LinkFeed implements OriginFeed, AutoCloseable {
 
     private final Set<InboundStream> streams = new LinkedHashSet<>();
 
+    private final RecordHolds holds = new RecordHolds();
     private final String site;
     private final Scheduler scheduler;
     private final FeedRouter router;
@@ -45,8 +46,8 @@ public final class LinkFeed implements OriginFeed, AutoCloseable {
                 site,
                 scheduler,
                 streams,
-                (origin, worker) ->
-                        new FeedChannel(origin, worker, scheduler, transport, creditPool, siteConnections, problems));
+                (origin, worker) -> new FeedChannel(
+                        origin, worker, scheduler, transport, creditPool, holds, siteConnections, problems));
     }
 
     /** Creates the feed of a worker of {@code site}. Any thread may call this method. */
@@ -145,6 +146,11 @@ public final class LinkFeed implements OriginFeed, AutoCloseable {
                 }
             }
             return null;
+        }
+
+        @Override
+        public @Nullable RecordHold findHold(String origin, long caughtUpNanos) {
+            return holds.findHold(origin, caughtUpNanos);
         }
 
         @Override

@@ -13,6 +13,11 @@ public interface PeerFeed {
     @Nullable
     String findRelay(OriginPartition partition);
 
+    /** Returns the hold that {@code origin} or a peer has reported, unless copies that are complete until {@code caughtUpNanos} have passed it. */
+    default @Nullable RecordHold findHold(String origin, long caughtUpNanos) {
+        return null;
+    }
+
     /** Returns whether a worker of {@code site} is connected. */
     boolean isConnected(String site);
 

@@ -11,6 +11,7 @@ import io.sitemirror.worker.position.query.FailoverReport;
 import io.sitemirror.worker.position.query.GroupTotals;
 import io.sitemirror.worker.position.query.MoveRequest;
 import io.sitemirror.worker.status.CheckpointStatus;
+import io.sitemirror.worker.status.FlowStatus;
 import io.sitemirror.worker.status.SiteStatus;
 import io.sitemirror.worker.status.TopicStatus;
 import java.util.ArrayList;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param requestTimeMs the wall-clock time at which the assessment began, and from which its ages count back
  * @param failures why the target is not prepared, each with its next action
- * @param lagMs of the lost site's records, or {@link SiteStatus.Flow#UNKNOWN_LAG_MS}
+ * @param lagMs of the lost site's records, including those behind an open transaction, or {@link SiteStatus.Flow#UNKNOWN_LAG_MS}
  * @param strandedRecordCount the lost site's offsets that the target lacks, or null if unknown
  * @param checkpointAgeMs a running group repeats what it has processed in this time and since its last commit
  * @param laggingTopics the worst blocked or lagging copies of the lost site's topics
@@ -83,8 +84,10 @@ public record Audit(
                 status.site(),
                 requestTimeMs,
                 failures,
-                flow.map(SiteStatus.Flow::lagMs).orElse(SiteStatus.Flow.UNKNOWN_LAG_MS),
-                flow.map(SiteStatus.Flow::backlogRecords).orElse(null),
+                flow.map(SiteStatus.Flow::computeCompleteAgeMs).orElse(SiteStatus.Flow.UNKNOWN_LAG_MS),
+                flow.filter(entry -> entry.heldMs() <= FlowStatus.MAX_BACKLOG_AGE_MS)
+                        .map(SiteStatus.Flow::backlogRecords)
+                        .orElse(null),
                 status.checkpoints().stream()
                         .filter(checkpoint -> checkpoint.source().equals(lostSite))
                         .mapToLong(CheckpointStatus::ageMs)

@@ -46,7 +46,7 @@ public record SiteSummary(
     long getLagMs(String origin) {
         return flows.stream()
                 .filter(flow -> flow.origin().equals(origin))
-                .mapToLong(SiteStatus.Flow::lagMs)
+                .mapToLong(SiteStatus.Flow::computeCompleteAgeMs)
                 .findFirst()
                 .orElse(SiteStatus.Flow.UNKNOWN_LAG_MS);
     }

@@ -151,7 +151,8 @@ public final class MissingCopyTracker {
                                     catchUp.laggingPartitionCount() + missingCount,
                                     Math.min(catchUp.unchangedMs(), nowMs - changeMs),
                                     catchUp.joiningPartitionCount()),
-                    Math.max(flow.sitePartitionCount(), copiedCount) + missingCount);
+                    Math.max(flow.sitePartitionCount(), copiedCount) + missingCount,
+                    flow.heldMs());
         }
     }
 }

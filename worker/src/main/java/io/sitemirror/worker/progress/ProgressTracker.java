@@ -5,6 +5,7 @@ import io.sitemirror.worker.coordination.SiteAssignment;
 import io.sitemirror.worker.coordination.WorkerInfo;
 import io.sitemirror.worker.progress.ProgressKey.Kind;
 import io.sitemirror.worker.status.CheckpointStatus;
+import io.sitemirror.worker.status.FlowStatus;
 import io.sitemirror.worker.status.SiteStatus;
 import io.sitemirror.worker.status.StoredAges;
 import io.sitemirror.worker.status.WorkerSample;
@@ -33,9 +34,11 @@ final class ProgressTracker {
      * A shard of this worker.
      *
      * @param inheritedMs {@link Long#MAX_VALUE} once its own measurement applies
+     * @param stableUntilMs like {@code completeUntilMs}, but also before the records that an open transaction held back
      * @param firstCopy whether a partition may never have been complete, so that its lag says nothing about older records
      */
-    private record Ownership(long takeoverMs, long inheritedMs, long completeUntilMs, boolean firstCopy) {}
+    private record Ownership(
+            long takeoverMs, long inheritedMs, long completeUntilMs, long stableUntilMs, boolean firstCopy) {}
 
     private final String site;
     private final Membership membership;
@@ -62,10 +65,7 @@ final class ProgressTracker {
         Update update = new Update(assignment, previous, nowMs);
         return new WorkerSample(
                 sample.uptimeMs(),
-                sample.flows().stream()
-                        .map(flow -> flow.withLag(update.continueAge(
-                                Kind.RECORDS, flow.origin(), flow.lagMs(), !flow.initialCopyPending())))
-                        .toList(),
+                sample.flows().stream().map(update::continueLag).toList(),
                 sample.checkpoints().stream()
                         // A worker without position shards imports nothing, and so knows no age.
                         .filter(status -> assignment.positionOwners().isEmpty()
@@ -81,7 +81,7 @@ final class ProgressTracker {
     synchronized Map<ProgressKey, Long> getCompleteTimes() {
         Map<ProgressKey, Long> times = new HashMap<>();
         ownerships.forEach((key, ownership) -> {
-            times.put(key, ownership.completeUntilMs());
+            times.put(key, ownership.stableUntilMs());
             if (ownership.firstCopy() || hasStoredFirstCopy(key)) {
                 times.put(key.toFirstCopyKey(), ownership.firstCopy() ? ownership.completeUntilMs() : Long.MAX_VALUE);
             }
@@ -104,9 +104,24 @@ final class ProgressTracker {
             this.nowMs = nowMs;
         }
 
+        FlowStatus continueLag(FlowStatus flow) {
+            long lagMs =
+                    continueAge(Kind.RECORDS, flow.origin(), flow.lagMs(), flow.heldMs(), !flow.initialCopyPending());
+            long heldMs = ownerships.entrySet().stream()
+                    .filter(entry -> entry.getKey().kind() == Kind.RECORDS
+                            && entry.getKey().remoteSite().equals(flow.origin()))
+                    .map(Map.Entry::getValue)
+                    .filter(ownership -> ownership.stableUntilMs() < ownership.completeUntilMs())
+                    .mapToLong(ownership -> nowMs - lagMs - ownership.stableUntilMs())
+                    .max()
+                    .orElse(ownerships.isEmpty() ? flow.heldMs() : 0);
+            return flow.withLag(lagMs, Math.max(0, heldMs));
+        }
+
         /** The additions do not affect readiness, and are not stored, so that they do not accumulate. */
         CheckpointStatus continueAge(CheckpointStatus status, boolean connected) {
-            long ageMs = continueAge(Kind.POSITIONS, status.source(), status.ageMs(), status.initialImportComplete());
+            long ageMs =
+                    continueAge(Kind.POSITIONS, status.source(), status.ageMs(), 0, status.initialImportComplete());
             CheckpointStatus continued =
                     status.validationDelayMs() > 0 ? status.withValidationAge(ageMs) : status.withAge(ageMs);
             if (status.initialImportComplete()) {
@@ -120,7 +135,7 @@ final class ProgressTracker {
                     : continued.withValidationAge(ageMs + MAX_UNSTORED_CHECKPOINT_MS);
         }
 
-        long continueAge(Kind kind, String remoteSite, long measuredAgeMs, boolean caughtUp) {
+        long continueAge(Kind kind, String remoteSite, long measuredAgeMs, long heldMs, boolean caughtUp) {
             List<WorkerInfo> owners = getOwners(kind, remoteSite);
             Map<ProgressKey, Ownership> owned = new HashMap<>();
             for (int shard = 0; shard < owners.size(); shard++) {
@@ -139,12 +154,17 @@ final class ProgressTracker {
                 boolean measured = caughtUp && measuredMs > ownership.takeoverMs();
                 boolean superseded = caughtUp && measuredMs > ownership.takeoverMs() + STATUS_DELAY_MS;
                 long inheritedMs = superseded ? Long.MAX_VALUE : ownership.inheritedMs();
+                long completeUntilMs = Math.min(measuredMs, inheritedMs);
+                // A new stream cannot tell the age of an open transaction, but what has arrived stays so.
+                long stableUntilMs =
+                        Math.min(completeUntilMs, Math.max(ownership.stableUntilMs(), measuredMs - heldMs));
                 ownerships.put(
                         entry.getKey(),
                         new Ownership(
                                 ownership.takeoverMs(),
                                 inheritedMs,
-                                Math.min(measuredMs, inheritedMs),
+                                completeUntilMs,
+                                stableUntilMs,
                                 hasNewPartition || (ownership.firstCopy() && !measured)));
                 oldestMs = measured ? oldestMs : Math.min(oldestMs, inheritedMs);
             }
@@ -207,6 +227,7 @@ final class ProgressTracker {
                             nowMs,
                             storedMs,
                             storedMs,
+                            storedMs == Long.MAX_VALUE ? Long.MIN_VALUE : storedMs,
                             key.kind() == Kind.RECORDS && (storedMs == Long.MAX_VALUE || hasStoredFirstCopy(key)));
         }
     }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.config.TopicRule;
 import io.sitemirror.worker.coordination.SiteAssignment;
+import io.sitemirror.worker.feed.RecordHold;
 import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.runtime.Scheduler;
@@ -297,6 +298,9 @@ final class SinkTask {
                 }
             }
         }
+        long caughtUpNanos = nowNanos - maxLagMs * 1_000_000;
+        RecordHold hold = context.peers().findHold(origin, caughtUpNanos);
+        context.copies().setHold(origin, hold);
         FlowCounters counters = getCounters(origin);
         return new FlowStatus(
                 origin,
@@ -314,7 +318,8 @@ final class SinkTask {
                 catchUpTrackersByOrigin
                         .computeIfAbsent(origin, unused -> new CatchUpTracker(nowNanos))
                         .updateStatus(queues, nowNanos),
-                catalog.get().countExportedPartitions(origin));
+                catalog.get().countExportedPartitions(origin),
+                hold == null ? 0 : Math.max(0, caughtUpNanos - hold.sinceNanos()) / 1_000_000);
     }
 
     /** Returns this worker's share of each copy that {@link #summarizeFlow} covers. */

@@ -1,6 +1,7 @@
 package io.sitemirror.worker.source;
 
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.feed.RecordHold;
 import io.sitemirror.worker.history.OriginHistory;
 import io.sitemirror.worker.offsetsync.map.OffsetMap;
 import io.sitemirror.worker.runtime.Cancellable;
@@ -10,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -46,6 +48,7 @@ public final class CopyStates {
     private final Map<TopicIdPartition, Writer> writers = new HashMap<>();
     private final Map<TopicIdPartition, List<Consumer<State>>> watchers = new HashMap<>();
     private final Map<TopicIdPartition, Integer> fenceWatcherCounts = new HashMap<>();
+    private final Map<String, RecordHold> holdsByOrigin = new ConcurrentHashMap<>();
     private final Executor sinkExecutor;
     private final InquiryForwarder inquiries;
 
@@ -58,6 +61,16 @@ public final class CopyStates {
     /** Any thread may call this method. */
     public InquiryForwarder getInquiryForwarder() {
         return inquiries;
+    }
+
+    /** Sets the hold that this worker's copies of {@code origin} have not passed, and that their readers inherit. */
+    public void setHold(String origin, @Nullable RecordHold hold) {
+        holdsByOrigin.compute(origin, (key, former) -> hold);
+    }
+
+    /** Any thread may call this method. */
+    Map<String, RecordHold> getHolds() {
+        return holdsByOrigin;
     }
 
     public void addWriter(TopicIdPartition copy, Writer writer) {

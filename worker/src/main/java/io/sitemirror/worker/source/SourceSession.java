@@ -2,6 +2,7 @@ package io.sitemirror.worker.source;
 
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.worker.feed.CopyRequest;
+import io.sitemirror.worker.feed.RecordHold;
 import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.link.Connection;
 import io.sitemirror.worker.proto.FeedEvent;
@@ -206,6 +207,8 @@ final class SourceSession {
         long oldestCurrentNanos = nowNanos;
         int unreadableCount = 0;
         int openTransactionCount = 0;
+        long heldSinceNanos = Long.MAX_VALUE;
+        boolean servesCopy = false;
         for (OutboundStream stream : streams.values()) {
             StreamHealth health = stream.getHealth();
             long caughtUpNanos = stream.getCaughtUpNanos();
@@ -224,6 +227,14 @@ final class SourceSession {
             }
             unreadableCount += health.isUnreadable() ? 1 : 0;
             openTransactionCount += health.checkOpenTransaction(caughtUpNanos) ? 1 : 0;
+            heldSinceNanos = stream.isCopy() ? heldSinceNanos : Math.min(heldSinceNanos, health.getHeldSinceNanos());
+            servesCopy |= stream.isCopy();
+        }
+        if (heldSinceNanos != Long.MAX_VALUE) {
+            heartbeat.putHolds(context.site(), encodeHold(new RecordHold(heldSinceNanos, nowNanos)));
+        }
+        if (servesCopy) {
+            context.copies().getHolds().forEach((origin, hold) -> heartbeat.putHolds(origin, encodeHold(hold)));
         }
         heartbeat
                 .setCaughtUpMicros(toTargetMicros(oldestCurrentNanos))
@@ -231,6 +242,13 @@ final class SourceSession {
                 .setUnreadableStreamCount(unreadableCount)
                 .setOpenTransactionStreamCount(openTransactionCount);
         return FeedEvent.newBuilder().setHeartbeat(heartbeat).build();
+    }
+
+    private FeedEvent.Hold encodeHold(RecordHold hold) {
+        return FeedEvent.Hold.newBuilder()
+                .setSinceMicros(toTargetMicros(hold.sinceNanos()))
+                .setUntilMicros(toTargetMicros(hold.untilNanos()))
+                .build();
     }
 
     private long toTargetMicros(long nanos) {

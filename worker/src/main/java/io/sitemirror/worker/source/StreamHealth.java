@@ -15,6 +15,9 @@ final class StreamHealth {
     private static final Duration OPEN_TRANSACTION_THRESHOLD = Duration.ofSeconds(10);
     private static final long NO_TRANSACTION = -1;
 
+    /** Kafka's default {@code transaction.max.timeout.ms}. It stands for the age of a transaction that a first fetch finds. */
+    private static final Duration MAX_TRANSACTION_AGE = Duration.ofMinutes(15);
+
     private final ProblemRegistry problems;
     private final String subject;
     private boolean unreadable;
@@ -23,6 +26,15 @@ final class StreamHealth {
     private long transactionOffset = NO_TRANSACTION;
     private long transactionSeenNanos;
     private boolean transactionReported;
+
+    /** Every record that was written before this time is below the last stable offset, or the minimum if that is unknown. */
+    private long stableNanos = Long.MIN_VALUE;
+
+    /** The high watermark at {@link #sampleNanos}. Overlapping transactions can keep the last stable offset below the current one. */
+    private long sampleOffset;
+
+    private long sampleNanos;
+    private long unheldCaughtUpNanos = Long.MIN_VALUE;
 
     StreamHealth(ProblemRegistry problems, String subject) {
         this.problems = problems;
@@ -40,6 +52,9 @@ final class StreamHealth {
     boolean updateCaughtUpTime(long caughtUpNanos) {
         boolean advanced = caughtUpNanos > reportedCaughtUpNanos;
         reportedCaughtUpNanos = caughtUpNanos;
+        if (advanced && transactionOffset == NO_TRANSACTION) {
+            unheldCaughtUpNanos = caughtUpNanos;
+        }
         return advanced;
     }
 
@@ -67,11 +82,33 @@ final class StreamHealth {
 
     void onChunk(LogChunk chunk, Scheduler clock) {
         long offset = chunk.lastStableOffset() < chunk.highWatermark() ? chunk.lastStableOffset() : NO_TRANSACTION;
+        updateStableTime(chunk, clock.getNanoTime());
         if (offset != transactionOffset) {
             clearTransaction();
             transactionOffset = offset;
             transactionSeenNanos = clock.getNanoTime();
         }
+    }
+
+    /** Returns a time before the records that an open transaction holds back, or the maximum if there is none. */
+    long getHeldSinceNanos() {
+        return transactionOffset == NO_TRANSACTION ? Long.MAX_VALUE : stableNanos;
+    }
+
+    private void updateStableTime(LogChunk chunk, long nowNanos) {
+        if (chunk.lastStableOffset() >= chunk.highWatermark()) {
+            stableNanos = nowNanos;
+        } else if (transactionOffset == NO_TRANSACTION) {
+            // An idle partition gets no chunks.
+            long knownNanos = Math.max(stableNanos, unheldCaughtUpNanos);
+            stableNanos = knownNanos == Long.MIN_VALUE ? nowNanos - MAX_TRANSACTION_AGE.toNanos() : knownNanos;
+        } else if (chunk.lastStableOffset() >= sampleOffset) {
+            stableNanos = sampleNanos;
+        } else {
+            return;
+        }
+        sampleOffset = chunk.highWatermark();
+        sampleNanos = nowNanos;
     }
 
     /** Reports a transaction that was still open at {@code caughtUpNanos}, long after it was first seen. */

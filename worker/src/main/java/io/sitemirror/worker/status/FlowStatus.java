@@ -15,6 +15,7 @@ package io.sitemirror.worker.status;
  * @param retentionMarginMs the smallest origin retention time minus lag, or {@link Long#MAX_VALUE} if unlimited
  * @param recordMarginMs the same by the timestamps of the next records, for partitions that have not caught up
  * @param sitePartitionCount partitions of all shards, whatever their owners; 0 from earlier releases
+ * @param heldMs how much older than the lag the missing records can be, because an open transaction held them back
  */
 public record FlowStatus(
         String origin,
@@ -30,7 +31,8 @@ public record FlowStatus(
         long retentionMarginMs,
         long recordMarginMs,
         CatchUpStatus catchUp,
-        int sitePartitionCount) {
+        int sitePartitionCount,
+        long heldMs) {
     /** A backlog is unknown if the origin has not reported its end for longer. */
     public static final long MAX_BACKLOG_AGE_MS = 5_000;
 
@@ -62,6 +64,7 @@ public record FlowStatus(
                 retentionMarginMs,
                 Long.MAX_VALUE,
                 catchUp,
+                0,
                 0);
     }
 
@@ -70,7 +73,11 @@ public record FlowStatus(
     }
 
     public FlowStatus withLag(long newLagMs) {
-        return createCopy(backlogAgeMs, newLagMs, initialCopyPending, catchUp);
+        return withLag(newLagMs, heldMs);
+    }
+
+    public FlowStatus withLag(long newLagMs, long newHeldMs) {
+        return createCopy(backlogAgeMs, newLagMs, newHeldMs, initialCopyPending, catchUp);
     }
 
     /** Returns this status for a later assignment, of whose new partitions nothing is known. */
@@ -78,6 +85,7 @@ public record FlowStatus(
         return createCopy(
                 Long.MAX_VALUE,
                 lagMs,
+                heldMs,
                 true,
                 new CatchUpStatus(catchUp.laggingPartitionCount(), 0, catchUp.joiningPartitionCount()));
     }
@@ -87,11 +95,13 @@ public record FlowStatus(
         return createCopy(
                 Long.MAX_VALUE,
                 lagMs + stalledMs,
+                heldMs,
                 initialCopyPending,
                 new CatchUpStatus(catchUp.laggingPartitionCount(), 0, catchUp.joiningPartitionCount()));
     }
 
-    private FlowStatus createCopy(long newBacklogAgeMs, long newLagMs, boolean copyPending, CatchUpStatus newCatchUp) {
+    private FlowStatus createCopy(
+            long newBacklogAgeMs, long newLagMs, long newHeldMs, boolean copyPending, CatchUpStatus newCatchUp) {
         return new FlowStatus(
                 origin,
                 partitionCount,
@@ -106,6 +116,7 @@ public record FlowStatus(
                 retentionMarginMs == Long.MAX_VALUE ? retentionMarginMs : retentionMarginMs - (newLagMs - lagMs),
                 recordMarginMs,
                 newCatchUp,
-                sitePartitionCount);
+                sitePartitionCount,
+                newHeldMs);
     }
 }

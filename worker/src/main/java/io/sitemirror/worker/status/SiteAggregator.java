@@ -115,7 +115,8 @@ public final class SiteAggregator {
                 flows.getMax(flow -> Math.min(flow.backlogAgeMs(), flow.lagMs())),
                 lagKnown ? lagMs : SiteStatus.Flow.UNKNOWN_LAG_MS,
                 backlogKnown ? estimateRecoverySeconds(flows) : null,
-                aggregateCatchUp(flows, shardUnreported));
+                aggregateCatchUp(flows, shardUnreported),
+                Math.max(0, flows.getMax(flow -> flow.lagMs() + flow.heldMs()) - lagMs));
     }
 
     /** Returns the highest stored age among the shards that no report is known to cover. */

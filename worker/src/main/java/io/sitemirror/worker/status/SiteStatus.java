@@ -52,6 +52,7 @@ public record SiteStatus(
      * @param backlogAgeMs time since the backlog was last known
      * @param lagMs {@link #UNKNOWN_LAG_MS} if it is unknown
      * @param estimatedRecoveryS 0 if current; null if behind and not catching up
+     * @param heldMs how much older than the lag the missing records can be, because an open transaction held them back
      */
     public record Flow(
             String origin,
@@ -64,12 +65,18 @@ public record SiteStatus(
             long backlogAgeMs,
             long lagMs,
             @Nullable Double estimatedRecoveryS,
-            CatchUpStatus catchUp) {
+            CatchUpStatus catchUp,
+            long heldMs) {
         /** The largest exact JSON integer, which exceeds every threshold that a script compares a lag with. */
         public static final long UNKNOWN_LAG_MS = (1L << 53) - 1;
 
         public boolean hasKnownLag() {
             return lagMs != UNKNOWN_LAG_MS;
+        }
+
+        /** Returns the age from which on every committed record has arrived, or {@link #UNKNOWN_LAG_MS}. */
+        public long computeCompleteAgeMs() {
+            return Math.min(UNKNOWN_LAG_MS, lagMs + heldMs);
         }
     }
 

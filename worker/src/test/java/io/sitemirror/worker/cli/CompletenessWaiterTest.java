@@ -32,7 +32,7 @@ class CompletenessWaiterTest {
 
     private static Set<String> findIncompleteOrigins(long lagMs, Instant time, Duration timeout) throws Exception {
         SiteStatus.Flow flow =
-                new SiteStatus.Flow("north", 1, 1, 0, 0, 0, null, 0, lagMs, null, new CatchUpStatus(0, 0, 0));
+                new SiteStatus.Flow("north", 1, 1, 0, 0, 0, null, 0, lagMs, null, new CatchUpStatus(0, 0, 0), 0);
         SiteStatus status = new SiteStatus(
                 "east", List.of(), List.of(flow), List.of(), List.of(), List.of(), Map.of(), List.of(), Map.of());
         return new CompletenessWaiter(() -> status, timeout).findIncompleteOrigins(Set.of("north"), time);

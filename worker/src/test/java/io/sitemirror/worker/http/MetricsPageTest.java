@@ -35,6 +35,7 @@ class MetricsPageTest {
                 58_000,
                 7_000,
                 new CatchUpStatus(laggingCount, 0, 1 - laggingCount),
+                0,
                 0);
         WorkerSample sample = new WorkerSample(
                 0,

@@ -33,7 +33,8 @@ class RebuiltMapTest extends SyncScenario {
         loseSyncs();
         site.advanceSeconds(5);
 
-        OriginPosition position = new OriginPosition(origin.getTopicId(), replacementEpoch, DIVERGENCE_OFFSET + readCount);
+        OriginPosition position =
+                new OriginPosition(origin.getTopicId(), replacementEpoch, DIVERGENCE_OFFSET + readCount);
         assertThat(site.<LocalPosition>translate(translator -> translator.toLocal(COPY, position, null, tailOffset)))
                 .isEqualTo(new LocalPosition(tailOffset, LocalPosition.Kind.BEFORE_GAP));
     }

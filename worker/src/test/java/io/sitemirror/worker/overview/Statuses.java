@@ -18,7 +18,7 @@ final class Statuses {
                 List.of(new SiteStatus.Worker("a:1", true, true)),
                 origins.stream()
                         .map(origin -> new SiteStatus.Flow(
-                                origin, 1, 1, 0, 0, 0, 7L, 0, lagsMs.get(origin), 0.0, new CatchUpStatus(0, 0, 0)))
+                                origin, 1, 1, 0, 0, 0, 7L, 0, lagsMs.get(origin), 0.0, new CatchUpStatus(0, 0, 0), 0))
                         .toList(),
                 origins.stream()
                         .map(origin -> new CheckpointStatus(origin, 1, 0, 0, 0, lagsMs.get(origin), true))

@@ -65,6 +65,28 @@ class TakeoverStatusTest {
     }
 
     @Test
+    void recordsBehindAnOpenTransactionStayMissingAfterATakeover() throws IOException {
+        assignShards(SELF, SELF);
+        tracker.adjustSample(createSample(List.of(CURRENT_FLOW)), NOW_MS - 30_000);
+        tracker.adjustSample(createSample(List.of(CURRENT_FLOW)), NOW_MS - 20_000);
+
+        SiteStatus.Flow flow =
+                getStatus(List.of(CURRENT_FLOW.withLag(500, 900_000))).flows().get(0);
+        assertThat(flow.lagMs()).isEqualTo(500);
+        assertThat(flow.computeCompleteAgeMs())
+                .as("age of the last sample without a hold")
+                .isEqualTo(20_500);
+
+        storedOverrides.putAll(tracker.getCompleteTimes());
+        tracker = new ProgressTracker("harbor", membership, this::getStoredTime);
+        assertThat(getStatus(List.of(CURRENT_FLOW.withChangedCatchUp()))
+                        .flows()
+                        .get(0)
+                        .computeCompleteAgeMs())
+                .isEqualTo(20_500);
+    }
+
+    @Test
     void lagIsUnknownUntilTheStoredTimesAreLoaded() throws IOException {
         storedTimeMs = null;
         assignShards(SELF, SELF);
@@ -158,7 +180,7 @@ class TakeoverStatusTest {
         assignShards(SELF, OTHER);
         List<WorkerInfo> owners = List.of(SELF, OTHER);
         FlowStatus flow = new FlowStatus(
-                "north", 3, 3, 0, 0, 0, 0, 0, 500, false, Long.MAX_VALUE, Long.MAX_VALUE, CURRENT_FLOW.catchUp(), 6);
+                "north", 3, 3, 0, 0, 0, 0, 0, 500, false, Long.MAX_VALUE, Long.MAX_VALUE, CURRENT_FLOW.catchUp(), 6, 0);
         Membership other = new StaticMembership("harbor", OTHER);
         other.getAssignments()
                 .set(Map.of(

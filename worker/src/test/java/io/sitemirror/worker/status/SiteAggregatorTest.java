@@ -21,7 +21,18 @@ class SiteAggregatorTest {
 
         assertThat(status.flows().get(0))
                 .isEqualTo(new SiteStatus.Flow(
-                        "north", 20, 18, 2, 3_000, 3_000_000, 6_000L, 0, 60_000, 3.0, new CatchUpStatus(4, 2_000, 0)));
+                        "north",
+                        20,
+                        18,
+                        2,
+                        3_000,
+                        3_000_000,
+                        6_000L,
+                        0,
+                        60_000,
+                        3.0,
+                        new CatchUpStatus(4, 2_000, 0),
+                        0));
         assertThat(status.links()).containsExactly(new SiteStatus.Link("uplink", List.of("north"), 400, 800, 8_000));
         assertThat(status.checkpoints().get(0).ageMs()).isEqualTo(900);
     }

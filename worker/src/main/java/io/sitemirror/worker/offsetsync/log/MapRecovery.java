@@ -1,11 +1,8 @@
 package io.sitemirror.worker.offsetsync.log;
 
+import io.sitemirror.client.OriginHeader;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.history.OriginHistory;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.Objects;
-import java.util.function.Supplier;
-import io.sitemirror.client.OriginHeader;
 import io.sitemirror.worker.kafka.fetch.ProducerState;
 import io.sitemirror.worker.offsetsync.DeletedEpochEnd;
 import io.sitemirror.worker.offsetsync.SyncRecorder.DeletedRecord;
@@ -17,10 +14,13 @@ import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.topic.AdoptedPrefix;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +48,7 @@ public final class MapRecovery implements Cancellable {
     private @Nullable DeletedEpochEnd deletedEpochEnd;
     private long firstMarkedOffset = Long.MAX_VALUE;
     private Supplier<@Nullable OriginHistory> historySource = () -> OriginHistory.EMPTY;
- private boolean endsWithMarker;
+    private boolean endsWithMarker;
     private boolean skipsLongInterval;
     private boolean cancelled;
 
@@ -236,7 +236,6 @@ public final class MapRecovery implements Cancellable {
         /** The gaps of the record that is being replayed. */
         private @Nullable GapHeader recordGaps;
 
-        
         private long repeatedOffset = -1;
 
         /** The first batch after the last record whose producer is not identified. */

@@ -147,7 +147,7 @@ public final class GapSearch {
             boolean mayPrecede = later.start().leaderEpoch() < 0
                     ? position.leaderEpoch() >= 0 && !awaitsRecord
                     : precedesDivergence(position, later);
-if (mayPrecede && (awaitsRecord || gapSearch.mayBeInReplacement(position, laterIndex))) {
+            if (mayPrecede && (awaitsRecord || gapSearch.mayBeInReplacement(position, laterIndex))) {
                 long tailOffset = gapSearch.findUnreadRecord(later.start(), index);
                 long offset = Math.min(
                         Math.max(groupOffset, tailOffset),

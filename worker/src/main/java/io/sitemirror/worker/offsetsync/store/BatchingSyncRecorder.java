@@ -276,7 +276,7 @@ public final class BatchingSyncRecorder implements SyncRecorder {
             recovery.expectFinalMarker();
             recovery.setDeletedRecord(deletedRecord);
             recovery.setProducerStates(producerStates);
-recovery.setHistorySource(() -> store.getHistories().findHistory(partition.topicPartition()));
+            recovery.setHistorySource(() -> store.getHistories().findHistory(partition.topicPartition()));
             lastRecovery = recovery;
             return recovery;
         }

@@ -197,7 +197,7 @@ final class CopyTranslator extends PartitionTranslator implements TailProbe.List
             onLookupComplete();
         });
         recovery.skipLongInterval();
-recovery.setHistorySource(this::getLoadedHistory);
+        recovery.setHistorySource(this::getLoadedHistory);
         recovery.start(search == null ? base : search.map());
     }
 

@@ -80,7 +80,7 @@ public final class FailoverRun {
         return response.getGroupsList().stream().anyMatch(summary -> summary.getTransactionArrivalsMsCount() > 0);
     }
 
-    /** Sets the lag of the target's copies by origin, as measured after the next response that is applied. */
+    /** Sets the lag of the target's copies by origin, including records behind open transactions, as measured after the next response that is applied. */
     public void setLags(Map<String, Long> currentLagsMs) {
         lagsMs = currentLagsMs;
     }

@@ -222,7 +222,7 @@ public final class PositionsClient {
         return sendToAnyWorker(worker -> StatusRequest.SITE_STATUS.send(transport, site, worker, REQUEST_TIMEOUT))
                 .flows()
                 .stream()
-                .collect(Collectors.toMap(SiteStatus.Flow::origin, SiteStatus.Flow::lagMs));
+                .collect(Collectors.toMap(SiteStatus.Flow::origin, SiteStatus.Flow::computeCompleteAgeMs));
     }
 
     PositionsResponse sendRequest(PositionsRequest request) throws IOException, InterruptedException {
