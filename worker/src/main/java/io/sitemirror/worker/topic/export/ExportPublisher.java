@@ -39,7 +39,7 @@ public final class ExportPublisher {
         transport.listen(service, executor, Subscriber::new);
     }
 
-    /** Sends each subscriber the result of {@code newExportsByTarget} for its site, or nothing if it is null. */
+    /** Sends each subscriber the result of {@code newExportsByTarget} for its site. Null disconnects those that have a list, which is no longer current. */
     public void publishExports(@Nullable Function<String, SiteExports> newExportsByTarget) {
         exportsByTarget = newExportsByTarget;
         List.copyOf(subscribers).forEach(Subscriber::onWritable);
@@ -87,6 +87,10 @@ public final class ExportPublisher {
         @Override
         public void onWritable() {
             SiteExports next = exportsByTarget == null ? null : exportsByTarget.apply(connection.getPeerSite());
+            if (next == null && sentExports != null) {
+                subscribers.remove(this);
+                connection.close();
+            }
             if (next == null || next.equals(sentExports) || !connection.isWritable()) {
                 return;
             }

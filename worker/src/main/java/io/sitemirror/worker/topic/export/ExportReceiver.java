@@ -32,6 +32,7 @@ public final class ExportReceiver implements ConnectionHandler {
     private final Map<String, List<Long>> recordSizes = new HashMap<>();
     private final String origin;
     private final Consumer<SiteExports> listener;
+    private volatile boolean current;
     private int aclBytes;
     private int recordSizeCount;
 
@@ -68,6 +69,7 @@ public final class ExportReceiver implements ConnectionHandler {
             for (TopicState topic : update.getUnexportedTopicsList()) {
                 unexportedTopics.add(TopicCodec.decodeTopic(origin, topic, Map.of()));
             }
+            current = true;
             listener.accept(new SiteExports(
                     new HashMap<>(topics),
                     new HashSet<>(acls),
@@ -83,8 +85,14 @@ public final class ExportReceiver implements ConnectionHandler {
         }
     }
 
+    /** Returns whether the last reported state came on a connection that is still open. Thread-safe. */
+    boolean isCurrent() {
+        return current;
+    }
+
     @Override
     public void onClose(Throwable cause) {
+        current = false;
         topics.clear();
         acls.clear();
         aclBytes = 0;

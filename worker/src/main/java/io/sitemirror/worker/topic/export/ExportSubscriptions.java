@@ -11,9 +11,9 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** While this worker is the leader, subscribes to the exports of each other site's leader. */
 public final class ExportSubscriptions {
-    private record Subscription(WorkerInfo leader, ReconnectingConnection connection) {}
+    private record Subscription(WorkerInfo leader, ExportReceiver receiver, ReconnectingConnection connection) {}
 
-    private final Map<String, Subscription> subscriptions = new HashMap<>();
+    private final Map<String, Subscription> subscriptions = new ConcurrentHashMap<>();
     private final Map<String, SiteExports> exports = new ConcurrentHashMap<>();
     private final Transport transport;
     private final Service service;
@@ -36,6 +36,12 @@ public final class ExportSubscriptions {
         return Map.copyOf(exports);
     }
 
+    /** Returns whether the leader of {@code site} still keeps its last exports up to date. Thread-safe. */
+    public boolean hasCurrentExports(String site) {
+        Subscription subscription = subscriptions.get(site);
+        return subscription != null && subscription.receiver().isCurrent();
+    }
+
     /** Returns the leaders that are connected and have sent a list, by site. */
     Map<String, WorkerInfo> getConnectedLeaders() {
         Map<String, WorkerInfo> leaders = new HashMap<>();
@@ -56,19 +62,18 @@ public final class ExportSubscriptions {
             }
         });
         exports.keySet().retainAll(leaders.keySet());
-        leaders.forEach((site, leader) -> subscriptions.computeIfAbsent(
-                site,
-                unused -> new Subscription(
-                        leader,
-                        new ReconnectingConnection(
-                                transport,
-                                scheduler,
-                                site,
-                                leader::address,
-                                service,
-                                new ExportReceiver(site, siteExports -> {
-                                    exports.put(site, siteExports);
-                                    onChange.run();
-                                })))));
+        leaders.forEach(
+                (site, leader) -> subscriptions.computeIfAbsent(site, unused -> openSubscription(site, leader)));
+    }
+
+    private Subscription openSubscription(String site, WorkerInfo leader) {
+        ExportReceiver receiver = new ExportReceiver(site, siteExports -> {
+            exports.put(site, siteExports);
+            onChange.run();
+        });
+        return new Subscription(
+                leader,
+                receiver,
+                new ReconnectingConnection(transport, scheduler, site, leader::address, service, receiver));
     }
 }

@@ -258,7 +258,7 @@ public final class TopicManager implements AutoCloseable {
     }
 
     private void reconcileSite() {
-        Map<String, ListedTopic> listing = TopicAdmin.getResult(new TopicLister(eventLoop).listTopics());
+        Map<String, ListedTopic> listing = listTopics();
         long partitionCount =
                 listing.values().stream().mapToLong(ListedTopic::partitionCount).sum();
         cycleIntervalMs = Math.max(
@@ -293,6 +293,7 @@ public final class TopicManager implements AutoCloseable {
         discovery.applyListing(listing, aclResult);
         if (isLeader()) {
             compactionPauses.setListedSites(exports.keySet().stream()
+                    .filter(subscriptions::hasCurrentExports)
                     .filter(membership::isSiteReachable)
                     .collect(Collectors.toSet()));
             relayedTopics.listAwaitedPeers().stream()
@@ -306,6 +307,16 @@ public final class TopicManager implements AutoCloseable {
                     admission.createRefusalLookup(exports, aclResult));
             refreshFormerTopics();
             measureSizes();
+        }
+    }
+
+    /** A site whose brokers do not answer is dark, even if its workers run. */
+    private Map<String, ListedTopic> listTopics() {
+        try {
+            return TopicAdmin.getResult(new TopicLister(eventLoop).listTopics());
+        } catch (KafkaException e) {
+            setLeaderExports(null);
+            throw e;
         }
     }
 

@@ -71,6 +71,20 @@ class ExportProtocolTest {
     }
 
     @Test
+    void listIsNotCurrentWhileItsOriginCannotRenewIt() {
+        publishAndVerify(createExports(0, 2));
+        assertThat(subscriptions.hasCurrentExports("north")).isTrue();
+
+        publisher.publishExports(null);
+        scheduler.advanceTime(Duration.ofSeconds(5));
+        assertThat(subscriptions.hasCurrentExports("north")).isFalse();
+        assertThat(subscriptions.getExports()).containsEntry("north", createExports(0, 2));
+
+        publishAndVerify(createExports(1, 3));
+        assertThat(subscriptions.hasCurrentExports("north")).isTrue();
+    }
+
+    @Test
     void sendsAndRemovesRecordSizes() {
         SiteExports exports = createExports(0, 2);
 
