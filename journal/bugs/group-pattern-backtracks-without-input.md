@@ -1,6 +1,6 @@
 # A request's group pattern could stop the position thread
 
-Closed for requests. **Found by** a review after [fuzzing](../fuzzing.md).
+Fixed. **Found by** a review after [fuzzing](../fuzzing.md).
 
 **Symptom.** A pattern such as 40 times `(|)` and then `(?!)` ran without bound on the thread that mirrors positions.
 
@@ -14,6 +14,8 @@ Closed for requests. **Found by** a review after [fuzzing](../fuzzing.md).
 
 **Cost.** Requests lose lookaround and backreferences, which is why RE2/J was rejected at first.
 
-**Open.** The patterns of the configuration file keep Java's syntax and remain unbounded, because a filter has no safe answer after a timeout.
+**The configuration file.** A filter has no safe answer after a timeout, and its patterns are documented as Java's. RE2/J alone would refuse common ones such as `(?!tmp).*`, and silently change the meaning of nested classes.
+`NamePattern` therefore uses Java's matcher for a pattern with at most one repetition, and RE2/J for any other that means the same there. One that needs Java is refused if it repeats a group, or has over 20 groups and optional elements.
+The thread with a 512 MiB stack is deleted. A stored filter with a refused pattern opens with unknown recent settings. A pattern that needs Java can still take polynomial time, with one factor per `*` or `+`.
 
-**Test.** `GroupMatcherTest.answersPatternsThatMakeAMatcherBacktrack`.
+**Test.** `GroupMatcherTest.answersPatternsThatMakeAMatcherBacktrack`, `NamePatternTest`, `CatalogCodecTest.opensAFilterWithAPatternThatIsNowRefused`.

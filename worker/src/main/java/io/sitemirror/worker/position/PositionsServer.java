@@ -3,6 +3,7 @@ package io.sitemirror.worker.position;
 import io.sitemirror.client.ClampedPosition;
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.worker.config.HostPort;
+import io.sitemirror.worker.config.LinearPatterns;
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.coordination.WorkerInfo;
 import io.sitemirror.worker.kafka.TopicIds;
@@ -119,7 +120,7 @@ final class PositionsServer implements Requests.Handler {
         }
         try {
             // An invalid pattern is refused here, because a later slice could not report it.
-            GroupMatcher.compilePattern(request.getTopicPattern());
+            LinearPatterns.compilePattern(request.getTopicPattern());
             return (request.getForwarded() ? inspectGroups(peerSite, request) : forwardRequest(request))
                     .thenApply(PositionsServer::encodeResponse);
         } catch (PatternSyntaxException e) {

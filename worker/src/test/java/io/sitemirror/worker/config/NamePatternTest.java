@@ -1,10 +1,50 @@
 package io.sitemirror.worker.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NamePatternTest {
+    /** Java's matcher needs years for each. */
+    @ParameterizedTest
+    @ValueSource(strings = {"(.*a){30}b", "((a+)+)+b", ".*a.*a.*a.*a.*a.*a.*a.*a.*a.*a.*a.*a.*b"})
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void answersPatternsThatMakeAMatcherBacktrack(String expression) {
+        NamePattern pattern = new NamePattern(expression);
+        assertThat(pattern.matches("a".repeat(249))).isFalse();
+        assertThat(pattern.matches("a".repeat(248) + "b")).isTrue();
+    }
+
+    @Test
+    void refusesAPatternThatOnlyABacktrackingMatcherCanRun() {
+        for (String expression : List.of("(?!x)(.*a){30}b", "(|)".repeat(40) + "(?!)")) {
+            assertThatThrownBy(() -> new NamePattern(expression)).hasMessageContaining("exponential time");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = ';',
+            value = {
+                "(?!tmp.*|test.*).*; orders; tmp-1",
+                ".*(?<!-dlq); orders; orders-dlq",
+                "[a-z&&[^b]]+-.*; ac-1; ab-1",
+                "[a[0-9]]+-.*; a1-1; b-1",
+                "(\\p{Lower}+)-\\1; ab-ab; ab-ba",
+                "(?i)(orders|scans)\\..*; Scans.eu; scans-eu"
+            })
+    void keepsTheMeaningOfJavasSyntax(String expression, String matchingName, String otherName) {
+        NamePattern pattern = new NamePattern(expression);
+        assertThat(pattern.matches(matchingName)).isTrue();
+        assertThat(pattern.matches(otherName)).isFalse();
+    }
+
     @Test
     void matchesARepeatedGroupAgainstTheLongestGroupId() {
         NamePattern pattern = new NamePattern("(\\w|-)+-test");

@@ -1,5 +1,6 @@
 package io.sitemirror.worker.position.query;
 
+import io.sitemirror.worker.config.LinearPatterns;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -11,18 +12,12 @@ import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
-import org.apache.commons.lang3.math.NumberUtils;
 
 /** Matches the patterns of requests with RE2/J, whose time is linear, because the thread that mirrors positions runs it. */
 public final class GroupMatcher {
     /** Plain, quoted, escaped or bracketed text, in capturing groups 1 to 4, or the separator of alternatives. */
     private static final Pattern LITERAL_TOKEN = Pattern.compile(
             "([^\\\\.\\[\\]{}()*+?^$|]+)|\\\\Q(.*?)\\\\E|\\\\(\\p{Punct})|\\[([.*+?$|(){}])]|\\|", Pattern.DOTALL);
-
-    /** A counted repetition of a group, in capturing groups 1 and 2. The compiler expands them, so nested ones multiply. */
-    private static final Pattern GROUP_REPETITION = Pattern.compile("\\)\\{(\\d{1,9})(?:,(\\d{0,9}))?}");
-
-    private static final int MAX_EXPANSION_FACTOR = 1_000;
 
     private final Duration timeout;
 
@@ -67,7 +62,7 @@ public final class GroupMatcher {
         if (groupIds.isPresent()) {
             return groupIds.get()::contains;
         }
-        com.google.re2j.Pattern pattern = compilePattern(expression);
+        com.google.re2j.Pattern pattern = LinearPatterns.compilePattern(expression);
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         Set<String> selected = new HashSet<>();
         for (String name : names.get()) {
@@ -80,27 +75,5 @@ public final class GroupMatcher {
             }
         }
         return selected::contains;
-    }
-
-    /** Compiles the pattern of a request, or throws {@link PatternSyntaxException}. */
-    public static com.google.re2j.Pattern compilePattern(String expression) {
-        double expansionFactor = GROUP_REPETITION
-                .matcher(expression)
-                .results()
-                .mapToDouble(match ->
-                        Math.max(1, Math.max(NumberUtils.toInt(match.group(1)), NumberUtils.toInt(match.group(2)))))
-                .reduce(1, (left, right) -> left * right);
-        if (expansionFactor > MAX_EXPANSION_FACTOR) {
-            throw new PatternSyntaxException(
-                    "the product of its groups' repetition counts exceeds " + MAX_EXPANSION_FACTOR, expression, -1);
-        }
-        try {
-            return com.google.re2j.Pattern.compile(expression, com.google.re2j.Pattern.DOTALL);
-        } catch (com.google.re2j.PatternSyntaxException e) {
-            throw new PatternSyntaxException(
-                    e.getDescription() + "; RE2 syntax has no lookaround or backreference", expression, -1);
-        } catch (StackOverflowError e) {
-            throw new PatternSyntaxException("it is nested too deeply", expression, -1);
-        }
     }
 }

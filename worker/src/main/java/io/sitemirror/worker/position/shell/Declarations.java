@@ -1,7 +1,7 @@
 package io.sitemirror.worker.position.shell;
 
 import io.sitemirror.worker.config.GroupSubscription;
-import io.sitemirror.worker.position.query.GroupMatcher;
+import io.sitemirror.worker.config.LinearPatterns;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,8 +21,9 @@ final class Declarations {
     /** A {@code topicPattern} that is not empty replaces {@code groups.subscriptions} for all groups. */
     Declarations(MirrorScope scope, String topicPattern) {
         this.scope = scope;
-        requested =
-                topicPattern.isEmpty() ? null : matchTopics(scope, GroupMatcher.compilePattern(topicPattern)::matches);
+        requested = topicPattern.isEmpty()
+                ? null
+                : matchTopics(scope, LinearPatterns.compilePattern(topicPattern)::matches);
     }
 
     Optional<Declaration> findDeclaration(String group) {

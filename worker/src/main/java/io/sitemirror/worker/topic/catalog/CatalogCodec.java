@@ -25,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.PatternSyntaxException;
 import org.apache.kafka.common.Uuid;
 
 /** Converts catalog entries to and from the values of the catalog topic. */
@@ -224,8 +225,13 @@ final class CatalogCodec {
 
     private static CatalogEntry decodeFilter(CatalogRecord.TopicFilter message) throws IOException {
         List<TopicSelection> selections = new ArrayList<>();
-        for (CatalogRecord.TopicSelection selection : message.getSelectionsList()) {
-            selections.add(TopicSelection.fromProto(selection));
+        try {
+            for (CatalogRecord.TopicSelection selection : message.getSelectionsList()) {
+                selections.add(TopicSelection.fromProto(selection));
+            }
+        } catch (PatternSyntaxException e) {
+            // Release 0.3.0 stored patterns that are now refused. The recent settings then count as unknown.
+            selections.clear();
         }
         return new CatalogEntry.TopicFilter(message.getHash(), message.getChangedMs(), List.copyOf(selections));
     }

@@ -7,6 +7,7 @@ import io.sitemirror.worker.config.TopicsConfig;
 import io.sitemirror.worker.proto.CatalogRecord;
 import java.io.IOException;
 import java.util.List;
+import java.util.regex.PatternSyntaxException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,6 +79,8 @@ public record TopicSelection(
                     parsePatterns(message.getExcludeList()),
                     message.getFlowsListed() ? flows : null,
                     message.getEndMs());
+        } catch (PatternSyntaxException e) {
+            throw e;
         } catch (IllegalArgumentException e) {
             throw new IOException("Invalid topic selection: " + e.getMessage(), e);
         }

@@ -3,6 +3,7 @@ package io.sitemirror.worker.topic.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.proto.CatalogRecord;
 import io.sitemirror.worker.testing.DecoderFuzzer;
 import io.sitemirror.worker.testing.TestConfigs;
 import io.sitemirror.worker.testing.TestTopics;
@@ -26,6 +27,18 @@ class CatalogCodecTest {
             "north", "orders", new Uuid(1, 2), 12, Map.of("max.message.bytes", "2147483647", "segment.bytes", "14"));
     private static final AclBinding ACL =
             TestTopics.createAcl(ResourceType.TOPIC, "*", "app", AclPermissionType.ALLOW, AclOperation.ALL);
+
+    @Test
+    void opensAFilterWithAPatternThatIsNowRefused() throws IOException {
+        CatalogRecord.Builder message = CatalogRecord.newBuilder();
+        message.getTopicFilterBuilder()
+                .setHash(7)
+                .setChangedMs(9)
+                .addSelectionsBuilder()
+                .addInclude("((?!tmp).)*");
+        assertThat(CatalogCodec.decodeEntry(message.build().toByteArray()))
+                .isEqualTo(new CatalogEntry.TopicFilter(7, 9, List.of()));
+    }
 
     @Test
     void catalogEntriesSurviveARoundTripAndMutation() throws IOException {
