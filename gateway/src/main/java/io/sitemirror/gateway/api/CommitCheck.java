@@ -3,6 +3,7 @@ package io.sitemirror.gateway.api;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.sitemirror.gateway.log.LocalPosition;
+import io.sitemirror.gateway.log.OffsetLookup;
 import io.sitemirror.gateway.log.PartitionLog;
 import io.sitemirror.gateway.numbering.VirtualOffsets;
 import io.sitemirror.gateway.site.ClientPositions;
@@ -22,8 +23,15 @@ final class CommitCheck {
         /** It passes records that the group has not received. Its consumer is rewound, and it counts as deferred. */
         REWIND,
         /** It passes such records, and its consumer is a member, or does not fetch through this gateway. */
-        REFUSE
+        REFUSE,
+        /** It cannot be located in the log now. */
+        RETRY
     }
+
+    /** A client's code for a reset to the log end. */
+    static final long LOG_END = -1;
+
+    static final Decision DEFERRED = new Decision(Action.DEFER, -1, -1, false, false);
 
     /**
      * The decision about one partition.
@@ -52,7 +60,50 @@ final class CommitCheck {
     }
 
     /** Decides about a commit that follows {@code previous} on its connection. */
-    static Decision decideSuccessor(long position, LocalPosition local, SessionPositions.Entry previous) {
+    CompletableFuture<Decision> decideSuccessor(
+            PartitionLog log, long position, LocalPosition local, SessionPositions.Entry previous) {
+        Decision decision = compareCommits(position, local, previous);
+        if (decision.action() != Action.STORE
+                || !decision.advances()
+                || decision.offset() >= previous.committedOffset()) {
+            return completedFuture(decision);
+        }
+        // Workers take any lower offset for a rewind, even if only markers separate the two.
+        return context.site()
+                .lookup()
+                .containsRecords(log, decision.offset(), previous.committedOffset())
+                .thenApply(lowers -> lowers
+                        ? decision
+                        : new Decision(
+                                Action.STORE,
+                                previous.committedOffset(),
+                                log.getLeaderEpoch(),
+                                true,
+                                decision.confirmed()));
+    }
+
+    /** Decides about a position without a lookup. Dropping an advance costs repeats, but dropping a rewind would skip its replay. */
+    static Decision decideUnlocated(PartitionLog log, long position, StartResolver.Start start) {
+        return StartResolver.isUnreadable(log, start.facts()) && position >= start.position()
+                ? DEFERRED
+                : new Decision(Action.RETRY, -1, -1, false, false);
+    }
+
+    /**
+     * KafkaJS commits {@link #LOG_END} when its position is out of range, and must continue at the log start. That offset has no
+     * leader epoch, because the group has not read the records before it.
+     */
+    CompletableFuture<Decision> decideReset(String clientId, PartitionLog log, StartResolver.Start start) {
+        boolean outOfRange = context.site()
+                .clientPositions()
+                .isOutOfRange(clientId, log.getPartition().topicPartition());
+        return context.site().lookup().findStartOffset(log).thenApply(startOffset -> {
+            boolean deleted = start.committedOffset() >= 0 && start.localOffset() < startOffset;
+            return new Decision(Action.STORE, outOfRange || deleted ? startOffset : LOG_END, -1, false, true);
+        });
+    }
+
+    private static Decision compareCommits(long position, LocalPosition local, SessionPositions.Entry previous) {
         boolean undecidable = isUndecidable(position, local);
         if (previous.position() < 0) {
             return new Decision(Action.STORE, local.offset(), local.localEpoch(), true, true);
@@ -75,16 +126,55 @@ final class CommitCheck {
                 !undecidable);
     }
 
-    /** Decides about a commit whose connection has not confirmed the group's position. */
+    /**
+     * Decides about a commit whose connection has not confirmed the group's position.
+     *
+     * @param repeated whether the group has committed {@code position} before, and no higher one
+     */
     CompletableFuture<Decision> decideFirst(
             String clientId,
             boolean member,
+            boolean repeated,
             PartitionLog log,
             long position,
             LocalPosition local,
             StartResolver.Start start) {
-        Decision decision = decideSuccessor(
-                position, local, new SessionPositions.Entry(start.position(), start.committedOffset(), false, false));
+        return precedesStart(log, position, local, start.position(), repeated)
+                .thenCompose(precedes -> decideSuccessor(
+                        log,
+                        position,
+                        local,
+                        new SessionPositions.Entry(
+                                precedes ? start.position() : Math.min(position, start.position()),
+                                start.committedOffset(),
+                                false,
+                                false)))
+                .thenCompose(decision -> checkUnreadRecords(clientId, member, log, position, start, decision));
+    }
+
+    /**
+     * Returns whether a record can be between the two positions. A checkpoint passes the origin's markers after its commit, and a
+     * copy cannot show them until it has received a later record.
+     */
+    private CompletableFuture<Boolean> precedesStart(
+            PartitionLog log, long position, LocalPosition local, long startPosition, boolean repeated) {
+        if (position >= startPosition || local.kind() == LocalPosition.Kind.DELETED) {
+            return completedFuture(position < startPosition);
+        }
+        OffsetLookup lookup = context.site().lookup();
+        return lookup.findLocalPosition(log, startPosition)
+                .thenCompose(start -> start.kind() != LocalPosition.Kind.WITHIN && !repeated
+                        ? completedFuture(true)
+                        : lookup.containsRecords(log, local.offset(), start.offset()));
+    }
+
+    private CompletableFuture<Decision> checkUnreadRecords(
+            String clientId,
+            boolean member,
+            PartitionLog log,
+            long position,
+            StartResolver.Start start,
+            Decision decision) {
         ClientPositions clientPositions = context.site().clientPositions();
         TopicPartition partition = log.getPartition().topicPartition();
         Decision accepted = start.facts().getRewound() || clientPositions.wasOutOfRange(clientId, partition)

@@ -73,9 +73,10 @@ final class ListOffsetsHandler {
                 } else if (resetPosition != null) {
                     result.setOffset(resetPosition);
                 } else if (log == null && context.brokerId() == SessionContext.ANY_BROKER) {
-                    boolean asksForBound = partition.timestamp() == ListOffsetsRequest.EARLIEST_TIMESTAMP
-                            || partition.timestamp() == ListOffsetsRequest.LATEST_TIMESTAMP;
-                    result.setOffset(asksForBound ? VirtualOffsets.BEGINNING : ListOffsetsResponse.UNKNOWN_OFFSET);
+                    result.setOffset(
+                            isBound(partition.timestamp())
+                                    ? VirtualOffsets.BEGINNING
+                                    : ListOffsetsResponse.UNKNOWN_OFFSET);
                 } else {
                     // The error stays unless the broker and the lookup succeed.
                     result.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code());
@@ -112,6 +113,10 @@ final class ListOffsetsHandler {
                         localRequest, LOCAL_VERSION, request.header().clientId())
                 .thenCompose(local -> convertOffsets(local, queries)
                         .thenApply(unused -> response.setThrottleTimeMs(local.throttleTimeMs())));
+    }
+
+    private static boolean isBound(long timestamp) {
+        return timestamp == ListOffsetsRequest.EARLIEST_TIMESTAMP || timestamp == ListOffsetsRequest.LATEST_TIMESTAMP;
     }
 
     /** Another connection can be another consumer's, for which the position is safe only in place of the log end. */
@@ -164,10 +169,10 @@ final class ListOffsetsHandler {
                         .findCheckpoint(
                                 query.clientId(), query.log().getPartition().topicPartition())
                 : VirtualOffsets.BEGINNING;
-        CompletableFuture<Long> lookup =
-                query.timestamp() == ListOffsetsRequest.EARLIEST_TIMESTAMP && local.offset() == 0
-                        ? completedFuture(VirtualOffsets.BEGINNING)
-                        : context.site().lookup().findPosition(query.log(), local.offset());
+        // No fetch would advance a consumer from one bound of an empty log to a higher one.
+        CompletableFuture<Long> lookup = isBound(query.timestamp()) && local.offset() == 0
+                ? completedFuture(VirtualOffsets.BEGINNING)
+                : context.site().lookup().findPosition(query.log(), local.offset());
         return lookup.whenComplete((position, failure) -> {
             if (failure != null) {
                 LookupFailures.reportFailure(context, query.log(), failure);

@@ -50,6 +50,13 @@ final class LookupFailures {
         }
     }
 
+    /** {@code lookup} is a completed result of {@link #findClientPosition}. */
+    static boolean isBeyondOrigin(CompletableFuture<LocalPosition> lookup) {
+        return lookup.handle((local, failure) ->
+                        failure != null && Failures.unwrap(failure) instanceof BeyondOriginException)
+                .join();
+    }
+
     /**
      * Looks up a client's position. An origin cannot be behind a position of its own history, so waiting for it would pass
      * the records of a history that has no higher incarnation yet.

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Stores commits as ordinary local offsets, so workers, lag monitors and direct consumers read them unchanged. A position
- * beyond a copy is stored as the copy's end.
+ * beyond a copy is stored as the copy's end, with a {@link ClampedCommit}.
  */
 final class OffsetCommitHandler {
     private static final int RETRY_DELAY_MS = 100;
@@ -43,6 +43,10 @@ final class OffsetCommitHandler {
         final OffsetCommitRequestPartition request;
         final OffsetCommitResponsePartition result;
         final CompletableFuture<LocalPosition> lookup;
+
+        /** Null while the decision needs the group's current position. */
+        @Nullable
+        CompletableFuture<Decision> pendingDecision;
 
         @Nullable
         Decision decision;
@@ -120,6 +124,10 @@ final class OffsetCommitHandler {
                             .map(commit -> commit.lookup)
                             .toList())
                     .thenCompose(unused -> checkCommits(decideKnownCommits()))
+                    .thenCompose(unused -> context.awaitAll(commits.values().stream()
+                            .map(commit -> commit.pendingDecision)
+                            .filter(Objects::nonNull)
+                            .toList()))
                     .thenCompose(unused -> storeCommits())
                     .thenApply(unused -> response);
         }
@@ -141,7 +149,7 @@ final class OffsetCommitHandler {
             if (commits.containsKey(log.getPartition())) {
                 return Errors.INVALID_REQUEST;
             }
-            // A negative offset is a client's code for a reset, and is stored as it is.
+            // A negative offset is a client's code for a reset.
             CompletableFuture<LocalPosition> lookup = position < 0
                     ? completedFuture(new LocalPosition(LocalPosition.Kind.WITHIN, position, -1, position))
                     : LookupFailures.findClientPosition(context, log, position);
@@ -170,17 +178,21 @@ final class OffsetCommitHandler {
                 LocalPosition local = LookupFailures.getResult(context, commit.log, commit.lookup);
                 long position = commit.request.committedOffset();
                 SessionPositions.Entry previous = positions.findEntry(body.groupId(), commit.virtual);
-                if (local == null) {
-                    continue;
-                }
-                if (position < 0) {
-                    commit.decision = new Decision(Action.STORE, position, -1, false, true);
-                } else if (formerSite == null
+                if (local == null
+                        && commit.log.getLeaderId() < 0
+                        && previous != null
+                        && position >= previous.position()) {
+                    commit.pendingDecision = completedFuture(CommitCheck.DEFERRED);
+                } else if (position < CommitCheck.LOG_END) {
+                    commit.pendingDecision = completedFuture(new Decision(Action.STORE, position, -1, false, true));
+                } else if (local != null
+                        && position >= 0
+                        && formerSite == null
                         && previous != null
                         && (isMember() || !previous.queried())
                         && (previous.confirmed() || CommitCheck.isUndecidable(position, local))) {
-                    commit.decision = CommitCheck.decideSuccessor(position, local, previous);
-                } else {
+                    commit.pendingDecision = check.decideSuccessor(commit.log, position, local, previous);
+                } else if (local != null || !LookupFailures.isBeyondOrigin(commit.lookup)) {
                     unchecked.add(commit);
                 }
             }
@@ -214,16 +226,24 @@ final class OffsetCommitHandler {
                                 stored);
                         List<CompletableFuture<Decision>> decisions = unchecked.stream()
                                 .map(commit -> requireNonNull(starts.get(commit.log))
-                                        .thenCompose(start -> check.decideFirst(
-                                                request.header().clientId(),
-                                                isMember(),
-                                                commit.log,
-                                                commit.request.committedOffset(),
-                                                commit.lookup.join(),
-                                                start)))
+                                        .thenCompose(start -> decideCommit(commit, start)))
                                 .toList();
                         return context.awaitAll(decisions).thenCompose(unused -> applyDecisions(unchecked, decisions));
                     });
+        }
+
+        /** Runs on any thread. */
+        private CompletableFuture<Decision> decideCommit(PartitionCommit commit, StartResolver.Start start) {
+            String clientId = request.header().clientId();
+            long position = commit.request.committedOffset();
+            if (commit.lookup.isCompletedExceptionally() || StartResolver.isUnreadable(commit.log, start.facts())) {
+                return completedFuture(CommitCheck.decideUnlocated(commit.log, position, start));
+            }
+            if (position == CommitCheck.LOG_END) {
+                return check.decideReset(clientId, commit.log, start);
+            }
+            boolean repeated = context.site().members().isHighestCommit(body.groupId(), commit.virtual, position);
+            return check.decideFirst(clientId, isMember(), repeated, commit.log, position, commit.lookup.join(), start);
         }
 
         private CompletableFuture<Void> applyDecisions(
@@ -235,8 +255,7 @@ final class OffsetCommitHandler {
                 if (retries && decisions.get(index).isCompletedExceptionally()) {
                     failed.add(commit);
                 } else {
-                    commit.decision =
-                            LookupFailures.getResult(context, describePosition(commit.virtual), decisions.get(index));
+                    commit.pendingDecision = decisions.get(index);
                 }
             }
             return failed.isEmpty()
@@ -247,11 +266,15 @@ final class OffsetCommitHandler {
         private CompletableFuture<Void> storeCommits() {
             List<PartitionCommit> stored = new ArrayList<>();
             for (PartitionCommit commit : commits.values()) {
-                Decision decision = commit.decision;
+                Decision decision = commit.pendingDecision == null
+                        ? null
+                        : LookupFailures.getResult(context, describePosition(commit.virtual), commit.pendingDecision);
                 if (decision == null || !commit.log.isValid()) {
                     continue;
                 }
+                commit.decision = decision;
                 switch (decision.action()) {
+                    case RETRY -> {}
                     case STORE -> stored.add(commit);
                     case DEFER -> commit.result.setErrorCode(Errors.NONE.code());
                     case REWIND -> {
@@ -287,7 +310,7 @@ final class OffsetCommitHandler {
                                 .setPartitionIndex(commit.log.getPartition().partition())
                                 .setCommittedOffset(decision.offset())
                                 .setCommittedLeaderEpoch(decision.leaderEpoch())
-                                .setCommittedMetadata(commit.request.committedMetadata()));
+                                .setCommittedMetadata(selectMetadata(commit, decision)));
             }
             return sender.sendCommit(request, header, offsets).thenAccept(result -> {
                 response.setThrottleTimeMs(Math.max(response.throttleTimeMs(), result.throttleTimeMs()));
@@ -297,6 +320,11 @@ final class OffsetCommitHandler {
                     commit.result.setErrorCode(error.code());
                     handover.recordError(body.groupId(), error.code());
                     if (error == Errors.NONE) {
+                        if (!isMember() && commit.log.isCopy()) {
+                            context.site()
+                                    .members()
+                                    .recordCommit(body.groupId(), commit.virtual, commit.request.committedOffset());
+                        }
                         positions.putEntry(
                                 body.groupId(),
                                 commit.virtual,
@@ -308,6 +336,15 @@ final class OffsetCommitHandler {
                     }
                 });
             });
+        }
+
+        private @Nullable String selectMetadata(PartitionCommit commit, Decision decision) {
+            String metadata = commit.request.committedMetadata();
+            return commit.lookup.join().kind() == LocalPosition.Kind.BEYOND && (metadata == null || metadata.isEmpty())
+                    ? new ClampedCommit(
+                                    context.route().activeSite(), decision.offset(), commit.request.committedOffset())
+                            .toMetadata()
+                    : metadata;
         }
 
         private void reportUnreadRecords(PartitionCommit commit, String consequence) {

@@ -96,8 +96,11 @@ final class OffsetFetchHandler {
             for (TopicPartition partition : partitions) {
                 OffsetFetchResponsePartition commit = virtualCommits.get(partition);
                 PartitionLog log = context.getPartitions().findLog(partition.topic(), partition.partition());
+                // A broker also denies the name of a topic that does not exist.
                 if (topicErrors.get(partition.topic()) == Errors.TOPIC_AUTHORIZATION_FAILED
-                        || (commit != null && commit.errorCode() == Errors.TOPIC_AUTHORIZATION_FAILED.code())) {
+                        || (log != null
+                                && commit != null
+                                && commit.errorCode() == Errors.TOPIC_AUTHORIZATION_FAILED.code())) {
                     results.put(partition, createError(Errors.TOPIC_AUTHORIZATION_FAILED));
                 } else if (commit != null && log != null) {
                     logs.put(partition, log);
@@ -109,6 +112,7 @@ final class OffsetFetchHandler {
                             partition, new KafkaException("It has a commit, but is not in the gateway's metadata"));
                 } else {
                     // A placeholder's reset policy must not pass the records of a partition that appears meanwhile.
+                    positions.removeEntry(body.groupId(), partition);
                     results.put(
                             partition, new OffsetFetchResponsePartition().setCommittedOffset(VirtualOffsets.BEGINNING));
                 }
@@ -144,19 +148,24 @@ final class OffsetFetchHandler {
 
         private CompletableFuture<StartResolver.Start> replaceResetPolicy(
                 PartitionLog log, StartResolver.Start start, boolean ranElsewhere) {
-            return start.position() == VirtualOffsets.BEGINNING
-                            || (start.position() == StartResolver.NO_POSITION && ranElsewhere)
-                    ? context.site()
+            if (start.position() != VirtualOffsets.BEGINNING
+                    && !(start.position() == StartResolver.NO_POSITION && ranElsewhere)) {
+                return completedFuture(start);
+            }
+            return StartResolver.isUnreadable(log, start.facts())
+                    ? completedFuture(start.withPositions(VirtualOffsets.BEGINNING, StartResolver.NO_POSITION))
+                    : context.site()
                             .lookup()
                             .findStartPosition(log)
-                            .thenApply(position -> start.withPositions(position, position))
-                    : completedFuture(start);
+                            .thenApply(position -> start.withPositions(position, position));
         }
 
         private OffsetFetchResponsePartition acceptStart(
                 TopicPartition partition, PartitionLog log, StartResolver.Start start) {
             long position = start.position();
-            if (start.localPosition() >= 0 && position > start.localPosition()) {
+            // ListOffsets gives BEGINNING for both bounds of an empty origin, also in a later incarnation.
+            boolean atFirstOffset = start.localOffset() == 0 && position > VirtualOffsets.BEGINNING && !log.isCopy();
+            if (start.localPosition() >= 0 && (position > start.localPosition() || atFirstOffset)) {
                 context.site()
                         .clientPositions()
                         .recordCheckpoint(

@@ -27,6 +27,12 @@ final class SessionPositions {
         return groupId.equals(queriedGroupId) ? entries.get(partition) : null;
     }
 
+    void removeEntry(String entryGroupId, TopicPartition partition) {
+        if (groupId.equals(entryGroupId)) {
+            entries.remove(partition);
+        }
+    }
+
     /** {@code partition} must exist at the site, which bounds the entries. */
     void putEntry(String entryGroupId, TopicPartition partition, Entry entry) {
         if (!groupId.equals(entryGroupId)) {

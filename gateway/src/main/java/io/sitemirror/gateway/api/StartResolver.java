@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.sitemirror.client.OriginPosition;
 import io.sitemirror.gateway.log.PartitionLog;
+import io.sitemirror.gateway.log.Provenance;
 import io.sitemirror.gateway.numbering.VirtualOffsets;
 import io.sitemirror.worker.history.HistoryCodec;
 import io.sitemirror.worker.proto.GatewayQuery;
@@ -53,7 +55,8 @@ final class StartResolver {
      * Where a consumer of the group must start in one partition.
      *
      * @param position negative if the consumer's reset policy decides
-     * @param localPosition that of {@code localOffset}, which is below {@code position} if the checkpoint is beyond the copy
+     * @param localPosition that of {@code localOffset}, which is below {@code position} if the checkpoint is beyond the copy,
+     *     and negative if the log is unreadable
      * @param localOffset the committed offset, or the translation that replaces it
      * @param committedOffset the offset that the broker holds
      */
@@ -132,10 +135,14 @@ final class StartResolver {
         if (logs.isEmpty()) {
             return starts;
         }
-        var answer = checkSeedAccess(clientId, query.getGroup(), logs, commits)
+        query.setDescribesCheckpoints(logs.stream().anyMatch(log -> log.getLeaderId() < 0));
+        var answer = checkSeedAccess(clientId, query, logs, commits)
                 .thenCompose(maySeed -> context.site()
                         .workers()
-                        .sendQuery(GatewayQuery.newBuilder().setGroup(query.setMaySeed(maySeed))));
+                        .sendQuery(GatewayQuery.newBuilder().setGroup(query.setMaySeed(maySeed))))
+                .thenCompose(result -> replaceLogEndResets(
+                                clientId, query.getGroup(), orderedLogs, commits, result.getGroup())
+                        .thenApply(current -> Map.entry(result.getGroup(), current)));
         for (int index = 0; index < orderedLogs.size(); index++) {
             int partitionIndex = index;
             PartitionLog log = orderedLogs.get(index);
@@ -144,11 +151,51 @@ final class StartResolver {
                     answer.thenCompose(result -> resolveStart(
                             log,
                             requireNonNull(
-                                    commits.partitions().get(log.getPartition().topicPartition())),
-                            result.getGroup(),
-                            result.getGroup().getPartitions(partitionIndex))));
+                                    result.getValue().get(log.getPartition().topicPartition())),
+                            result.getKey(),
+                            result.getKey().getPartitions(partitionIndex))));
         }
         return starts;
+    }
+
+    /**
+     * Returns the partitions of {@code commits}, in which a member's commit of -1 has the log end that the workers have recorded
+     * for it. Only a listing of all offsets tells that commit from a deletion which they have yet to read.
+     */
+    private CompletableFuture<Map<TopicPartition, OffsetFetchResponsePartition>> replaceLogEndResets(
+            String clientId, String groupId, List<PartitionLog> logs, Commits commits, GroupStart group) {
+        Map<TopicPartition, Long> recordedOffsets = new HashMap<>();
+        for (int index = 0; index < logs.size(); index++) {
+            TopicPartition partition = logs.get(index).getPartition().topicPartition();
+            PartitionStart facts = group.getPartitions(index);
+            if (requireNonNull(commits.partitions().get(partition)).committedOffset() == NO_POSITION
+                    && !facts.getExcluded()
+                    && facts.getCommittedOffset() >= 0) {
+                recordedOffsets.put(partition, facts.getCommittedOffset());
+            }
+        }
+        if (recordedOffsets.isEmpty()) {
+            return completedFuture(commits.partitions());
+        }
+        return context.awaitDelay(0)
+                .thenCompose(unused -> fetchCommits(clientId, groupId, null))
+                .thenApply(listing -> {
+                    Map<TopicPartition, OffsetFetchResponsePartition> result = new HashMap<>(commits.partitions());
+                    recordedOffsets.forEach((partition, offset) -> {
+                        OffsetFetchResponsePartition stored =
+                                listing.partitions().get(partition);
+                        if (stored != null && stored.committedOffset() == NO_POSITION) {
+                            result.put(
+                                    partition, stored.setCommittedOffset(offset).setCommittedLeaderEpoch(-1));
+                        }
+                    });
+                    return result;
+                });
+    }
+
+    /** Returns whether no lookup in {@code log} can succeed until an operator or a broker acts. */
+    static boolean isUnreadable(PartitionLog log, PartitionStart facts) {
+        return log.getLeaderId() < 0 || facts.getExcluded();
     }
 
     /**
@@ -169,7 +216,7 @@ final class StartResolver {
 
     /** A broker authorizes a commit before its coordinator rejects the unknown member, so this one stores nothing. */
     private CompletableFuture<Boolean> checkSeedAccess(
-            String clientId, String groupId, Collection<PartitionLog> logs, Commits commits) {
+            String clientId, GroupStartQuery.Builder query, Collection<PartitionLog> logs, Commits commits) {
         ByTopic<String, OffsetCommitRequestPartition> partitions = new ByTopic<>();
         logs.stream()
                 .map(log -> log.getPartition().topicPartition())
@@ -181,12 +228,12 @@ final class StartResolver {
                                 .setPartitionIndex(partition.partition())
                                 .setCommittedOffset(NO_POSITION)));
         OffsetCommitRequestData probe = new OffsetCommitRequestData()
-                .setGroupId(groupId)
+                .setGroupId(query.getGroup())
                 .setMemberId(PROBE_MEMBER_ID)
                 .setGenerationIdOrMemberEpoch(Integer.MAX_VALUE)
                 .setTopics(partitions.listTopics((name, items) ->
                         new OffsetCommitRequestTopic().setName(name).setPartitions(items)));
-        if (probe.topics().isEmpty()) {
+        if (probe.topics().isEmpty() || (context.route().generation() == 1 && !query.getSeedsNewOrigins())) {
             return completedFuture(false);
         }
         return context.broker()
@@ -208,26 +255,104 @@ final class StartResolver {
             return completedFuture(
                     new Start(committedOffset, NO_POSITION, 0, committedOffset, commit.metadata(), facts));
         }
-        if (!facts.getPendingCause().isEmpty()) {
-            return failedFuture(new KafkaException("Its position is not current: " + facts.getPendingCause()));
+        if (facts.getExcluded()) {
+            // If the topic is mirrored later, its first unread record has at least this number.
+            long position =
+                    !log.isCopy() && VirtualOffsets.isEncodable(0, commit.committedLeaderEpoch(), committedOffset)
+                            ? VirtualOffsets.encodeOffset(0, commit.committedLeaderEpoch(), committedOffset)
+                            : VirtualOffsets.BEGINNING;
+            return completedFuture(createUnlocatedStart(position, commit, facts));
         }
-        if (committedOffset != facts.getCommittedOffset()
-                && (!facts.getLocal() || facts.hasUnclamped() || committedOffset < 0)) {
-            return failedFuture(new KafkaException("Its position is not current: the broker has offset "
-                    + committedOffset + ", and the workers have read " + facts.getCommittedOffset()));
+        String pendingCause = findPendingCause(committedOffset, facts);
+        if (log.getLeaderId() < 0 && (committedOffset >= 0 || pendingCause != null)) {
+            return resolveLeaderlessStart(log, commit, facts, pendingCause == null);
+        }
+        if (pendingCause != null) {
+            return failedFuture(new KafkaException("Its position is not current: " + pendingCause));
         }
         if (committedOffset < 0) {
-            long position = mayHaveUnreadRecords(log, group, facts) ? VirtualOffsets.BEGINNING : NO_POSITION;
-            return completedFuture(new Start(position, position, 0, committedOffset, commit.metadata(), facts));
+            return findUncommittedPosition(log, group, facts)
+                    .thenApply(position -> new Start(position, position, 0, committedOffset, commit.metadata(), facts));
         }
         boolean replaced = facts.hasTranslatedOffset() && facts.getTranslatedOffset() != committedOffset;
         long localOffset = replaced ? facts.getTranslatedOffset() : committedOffset;
-        String metadata = replaced ? facts.getTranslatedMetadata() : commit.metadata();
+        String metadata = removeClampedCommit(replaced ? facts.getTranslatedMetadata() : commit.metadata());
         return context.site()
                 .lookup()
                 .findCommittedPosition(log, localOffset, replaced ? -1 : commit.committedLeaderEpoch())
                 .thenCompose(position -> unclampStart(
-                        log, new Start(position, position, localOffset, committedOffset, metadata, facts)));
+                        log,
+                        new Start(position, position, localOffset, committedOffset, metadata, facts),
+                        findClampedPosition(commit, facts)));
+    }
+
+    private static @Nullable String findPendingCause(long committedOffset, PartitionStart facts) {
+        if (!facts.getPendingCause().isEmpty()) {
+            return facts.getPendingCause();
+        }
+        return committedOffset != facts.getCommittedOffset()
+                        && (!facts.getLocal() || facts.hasUnclamped() || committedOffset < 0)
+                ? "the broker has offset " + committedOffset + ", and the workers have read "
+                        + facts.getCommittedOffset()
+                : null;
+    }
+
+    /**
+     * A position in origin coordinates needs no lookup. Like one from another site, it is checked for unread records at the
+     * first commit after the leader's return.
+     */
+    private CompletableFuture<Start> resolveLeaderlessStart(
+            PartitionLog log, OffsetFetchResponsePartition commit, PartitionStart facts, boolean current) {
+        long offset = commit.committedOffset();
+        OriginPosition origin;
+        if (current && facts.getLocal() && !log.isCopy() && commit.committedLeaderEpoch() >= 0) {
+            origin = new OriginPosition(log.getPartition().topicId(), commit.committedLeaderEpoch(), offset);
+        } else {
+            origin = facts.hasCheckpoint() ? HistoryCodec.decodePosition(facts.getCheckpoint()) : null;
+        }
+        if (origin == null ? offset <= 0 : origin.offset() == 0) {
+            return completedFuture(createUnlocatedStart(VirtualOffsets.BEGINNING, commit, facts));
+        }
+        return log.getProvenance().refresh(Provenance.Currency.KNOWN).thenApply(unused -> {
+            long position = origin == null || origin.leaderEpoch() < 0
+                    ? NO_POSITION
+                    : log.findPosition(Math.max(0, offset), origin);
+            if (position < 0) {
+                throw new KafkaException("It has no leader, and the workers know no checkpoint for offset " + offset);
+            }
+            return createUnlocatedStart(position, commit, facts);
+        });
+    }
+
+    private static Start createUnlocatedStart(
+            long position, OffsetFetchResponsePartition commit, PartitionStart facts) {
+        return new Start(
+                position, NO_POSITION, 0, commit.committedOffset(), removeClampedCommit(commit.metadata()), facts);
+    }
+
+    private CompletableFuture<Long> findUncommittedPosition(PartitionLog log, GroupStart group, PartitionStart facts) {
+        if (!mayHaveUnreadRecords(log, group, facts)) {
+            return completedFuture(NO_POSITION);
+        }
+        return facts.hasLatestOffset() && !facts.getSeeded() && log.getLeaderId() >= 0
+                ? context.site().lookup().findCommittedPosition(log, facts.getLatestOffset(), -1)
+                : completedFuture(VirtualOffsets.BEGINNING);
+    }
+
+    /** Returns the position that {@code commit} has stored beyond the copy, unless another site has rewound the group. */
+    private long findClampedPosition(OffsetFetchResponsePartition commit, PartitionStart facts) {
+        ClampedCommit clamped = ClampedCommit.parseMetadata(commit.metadata());
+        return clamped != null
+                        && clamped.site().equals(context.route().activeSite())
+                        && clamped.offset() == commit.committedOffset()
+                        && (!facts.hasTranslatedOffset() || facts.getTranslationAdvances())
+                        && !facts.getBeforeGap()
+                ? clamped.position()
+                : NO_POSITION;
+    }
+
+    private static @Nullable String removeClampedCommit(@Nullable String metadata) {
+        return ClampedCommit.parseMetadata(metadata) == null ? metadata : "";
     }
 
     /** Returns whether a group without an offset in {@code log} has already started, so that its reset policy could skip records. */
@@ -240,13 +365,17 @@ final class StartResolver {
         return facts.getSeeded() || group.getRanElsewhere() || isNewOrigin;
     }
 
-    /** Returns {@code clamped} at its checkpoint, unless this copy may get or hold records before that which the group has not read. */
-    private CompletableFuture<Start> unclampStart(PartitionLog log, Start clamped) {
-        long position = clamped.facts().hasUnclamped()
+    /**
+     * Returns {@code clamped} at its checkpoint or at {@code committedPosition}, unless this copy may get or hold records before
+     * that which the group has not read.
+     */
+    private CompletableFuture<Start> unclampStart(PartitionLog log, Start clamped, long committedPosition) {
+        long checkpointPosition = clamped.facts().hasUnclamped()
                 ? log.findPosition(
                         clamped.localOffset(),
                         HistoryCodec.decodePosition(clamped.facts().getUnclamped()))
                 : NO_POSITION;
+        long position = Math.max(checkpointPosition, committedPosition);
         if (position <= clamped.position()
                 || VirtualOffsets.getIncarnation(position)
                         != Math.max(0, VirtualOffsets.getIncarnation(clamped.position()))) {

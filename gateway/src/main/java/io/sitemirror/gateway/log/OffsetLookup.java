@@ -28,4 +28,13 @@ public interface OffsetLookup {
      * to {@code endOffset}. A consumer can have passed their records at a site that lacks them.
      */
     CompletableFuture<List<Long>> listSegmentEnds(PartitionLog log, long startOffset, long endOffset);
+
+    /** Returns the local offset of the log start. */
+    CompletableFuture<Long> findStartOffset(PartitionLog log);
+
+    /**
+     * Returns false only if the log has reached {@code endOffset}, and a consumer receives nothing but markers from
+     * {@code startOffset} up to it. The two offsets are then one position.
+     */
+    CompletableFuture<Boolean> containsRecords(PartitionLog log, long startOffset, long endOffset);
 }

@@ -11,6 +11,20 @@ final class RangeCache {
     /** The most recently added range is last. */
     private final List<OffsetRange> ranges = new ArrayList<>(2);
 
+    /** The last interval of local offsets that was found to have no record. */
+    private long emptyStartOffset;
+
+    private long emptyEndOffset;
+
+    synchronized void setEmptyInterval(long startOffset, long endOffset) {
+        emptyStartOffset = startOffset;
+        emptyEndOffset = endOffset;
+    }
+
+    synchronized boolean isKnownEmpty(long startOffset, long endOffset) {
+        return emptyStartOffset <= startOffset && endOffset <= emptyEndOffset;
+    }
+
     synchronized void addRange(OffsetRange range) {
         OffsetRange merged = range;
         for (int index = ranges.size() - 1; index >= 0; index--) {

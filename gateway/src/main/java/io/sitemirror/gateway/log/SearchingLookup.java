@@ -3,6 +3,7 @@ package io.sitemirror.gateway.log;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.sitemirror.gateway.numbering.VirtualOffsets;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -84,6 +85,51 @@ public final class SearchingLookup implements OffsetLookup {
         }));
     }
 
+    @Override
+    public CompletableFuture<Long> findStartOffset(PartitionLog log) {
+        return access.fetchStartOffset(log);
+    }
+
+    @Override
+    public CompletableFuture<Boolean> containsRecords(PartitionLog log, long startOffset, long endOffset) {
+        if (startOffset >= endOffset || log.getRanges().isKnownEmpty(startOffset, endOffset)) {
+            return completedFuture(false);
+        }
+        if (log.getRanges().findByLocalOffsets(startOffset, startOffset) != null && log.isCopy()) {
+            return completedFuture(true);
+        }
+        return runSearch(
+                        log,
+                        bounds -> startOffset < bounds.startOffset() || endOffset > bounds.endOffset()
+                                ? completedFuture(true)
+                                : readUntilRecord(log, startOffset, endOffset))
+                .thenApply(found -> {
+                    if (!found) {
+                        log.getRanges().setEmptyInterval(startOffset, endOffset);
+                    }
+                    return found;
+                });
+    }
+
+    private CompletableFuture<Boolean> readUntilRecord(PartitionLog log, long startOffset, long endOffset) {
+        return access.readBatches(log, startOffset).thenCompose(batches -> {
+            long offset = startOffset;
+            int index = 0;
+            for (ByteBuffer batch = RecordBatches.sliceBatch(batches, 0);
+                    batch != null && offset < endOffset;
+                    batch = RecordBatches.sliceBatch(batches, index)) {
+                if (!BatchMapper.mapBatch(log, batch).isEmpty() && !RecordBatches.isControlBatch(batch)) {
+                    return completedFuture(RecordBatches.getBaseOffset(batch) < endOffset);
+                }
+                offset = RecordBatches.getEndOffset(batch);
+                index += batch.limit();
+            }
+            return offset >= endOffset || offset <= startOffset
+                    ? completedFuture(offset < endOffset)
+                    : readUntilRecord(log, offset, endOffset);
+        });
+    }
+
     /** Repeats {@code search} once if it has met records that the workers' last answer did not cover. */
     private <T> CompletableFuture<T> runSearch(PartitionLog log, Function<Bounds, CompletableFuture<T>> search) {
         CompletableFuture<Bounds> bounds = prepareSearch(log);
@@ -155,7 +201,11 @@ public final class SearchingLookup implements OffsetLookup {
                     if (first != null) {
                         return first.virtualOffset();
                     }
-                    return log.isCopy() ? VirtualOffsets.BEGINNING : encodeOriginEnd(log, bounds);
+                    long end = log.isCopy() ? VirtualOffsets.BEGINNING : encodeOriginEnd(log, bounds);
+                    // Only a later incarnation has records before its offset 0, at other sites.
+                    return bounds.endOffset() == 0 && VirtualOffsets.getIncarnation(end) == 0
+                            ? VirtualOffsets.BEGINNING
+                            : end;
                 });
     }
 

@@ -71,6 +71,12 @@ public final class ClientPositions {
         return outOfRangeKeys.contains(new Key(clientId, partition));
     }
 
+    /** Returns whether an open connection's position is out of range. */
+    public boolean isOutOfRange(String clientId, TopicPartition partition) {
+        return runs.getOrDefault(new Key(clientId, partition), List.of()).stream()
+                .anyMatch(FetchRun::isOutOfRange);
+    }
+
     /** Records that OffsetFetch has given the client a position beyond its group's committed offset. */
     public void recordCheckpoint(String clientId, TopicPartition partition, long position) {
         if (checkpoints.size() >= MAX_ENTRY_COUNT) {

@@ -8,6 +8,8 @@ public final class FetchRun {
     private volatile long endPosition;
     private volatile long rewindPosition = NO_REWIND;
 
+    private volatile boolean outOfRange;
+
     FetchRun(long position) {
         startPosition = position;
         endPosition = position;
@@ -27,6 +29,17 @@ public final class FetchRun {
         if (position > endPosition) {
             endPosition = position;
         }
+    }
+
+    /** Records whether the last fetch was told that its position is deleted or replaced. */
+    public void setOutOfRange(boolean outOfRange) {
+        if (this.outOfRange != outOfRange) {
+            this.outOfRange = outOfRange;
+        }
+    }
+
+    boolean isOutOfRange() {
+        return outOfRange;
     }
 
     long getStartPosition() {

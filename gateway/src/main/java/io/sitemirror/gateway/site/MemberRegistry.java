@@ -8,9 +8,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
-/** The groups and members that a coordinator has accepted through this gateway, in any generation. Thread-safe. */
+/** The groups, members and commits that a coordinator has accepted through this gateway, in any generation. Thread-safe. */
 public final class MemberRegistry {
     /** For a member whose session timeout this gateway has not seen. */
     public static final int UNKNOWN_TIMEOUT = 0;
@@ -23,6 +24,8 @@ public final class MemberRegistry {
     private static final int MAX_ENTRY_COUNT = 500_000;
 
     private record MemberKey(String groupId, String memberId) {}
+
+    private record CommitKey(String groupId, TopicPartition virtualPartition) {}
 
     private record GroupKey(String groupId, String site) {}
 
@@ -43,6 +46,7 @@ public final class MemberRegistry {
     private final Map<String, Roster> rosters = new ConcurrentHashMap<>();
     private final Map<MemberKey, Membership> memberships = new ConcurrentHashMap<>();
     private final Map<GroupKey, Long> groupContactNanos = new ConcurrentHashMap<>();
+    private final Map<CommitKey, Long> highestPositions = new ConcurrentHashMap<>();
     private final LongSupplier nanoClock;
     private final AtomicLong sweepNanos;
 
@@ -114,6 +118,19 @@ public final class MemberRegistry {
         return route.slots().sites().stream()
                 .anyMatch(site ->
                         !site.equals(route.activeSite()) && groupContactNanos.containsKey(new GroupKey(groupId, site)));
+    }
+
+    /** Records that a coordinator has accepted a commit of a consumer without a membership. */
+    public void recordCommit(String groupId, TopicPartition virtualPartition, long position) {
+        if (highestPositions.size() >= MAX_ENTRY_COUNT) {
+            highestPositions.clear();
+        }
+        highestPositions.merge(new CommitKey(groupId, virtualPartition), position, Math::max);
+    }
+
+    /** Returns whether {@code position} is the highest one that {@link #recordCommit} has recorded. */
+    public boolean isHighestCommit(String groupId, TopicPartition virtualPartition, long position) {
+        return highestPositions.getOrDefault(new CommitKey(groupId, virtualPartition), -1L) == position;
     }
 
     private boolean isComplete(String groupId, List<String> memberIds) {

@@ -144,6 +144,6 @@ public final class PartitionDirectory implements Partitions {
                 partition.leaderId(),
                 partition.leaderEpoch(),
                 getBrokerRevision(partition.leaderId()),
-                () -> provenances.createProvenance(local, partition.leaderEpoch()));
+                () -> provenances.createProvenance(local, partition.leaderId() < 0 ? -1 : partition.leaderEpoch()));
     }
 }

@@ -6,6 +6,8 @@ import static io.sitemirror.gateway.api.SimulatedSite.callSession;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.gateway.testing.SimulatedLog;
 import io.sitemirror.worker.history.HistoryCodec;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
@@ -58,5 +60,12 @@ abstract class GroupScenario {
 
     long fetchPosition() throws Exception {
         return fetchCommit(COPY_PARTITION).committedOffset();
+    }
+
+    long listOffset(int partition, long timestamp) throws Exception {
+        ListOffsetsRequestData request = SampleRequests.createListOffsets(partition);
+        request.topics().get(0).partitions().get(0).setTimestamp(timestamp);
+        ListOffsetsResponseData response = callSession(session, request, 7);
+        return response.topics().get(0).partitions().get(0).offset();
     }
 }

@@ -8,8 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.gateway.numbering.VirtualOffsets;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
-import org.apache.kafka.common.message.ListOffsetsRequestData;
-import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.junit.jupiter.api.Test;
@@ -119,16 +117,46 @@ class OffsetFetchHandlerTest extends GroupScenario {
     void startIsWithinTheBoundsThatListOffsetsGives(long logStartOffset) throws Exception {
         site.copy.deleteRecords(logStartOffset);
         site.group.setRanElsewhere(true);
-        assertThat(fetchPosition()).isEqualTo(listOffset(ListOffsetsRequest.EARLIEST_TIMESTAMP));
+        assertThat(fetchPosition()).isEqualTo(listOffset(COPY_PARTITION, ListOffsetsRequest.EARLIEST_TIMESTAMP));
 
         clampCheckpoint(0, 0, 5_000);
-        assertThat(fetchPosition()).isEqualTo(listOffset(ListOffsetsRequest.LATEST_TIMESTAMP));
+        assertThat(fetchPosition()).isEqualTo(listOffset(COPY_PARTITION, ListOffsetsRequest.LATEST_TIMESTAMP));
     }
 
-    private long listOffset(long timestamp) throws Exception {
-        ListOffsetsRequestData request = SampleRequests.createListOffsets(COPY_PARTITION);
-        request.topics().get(0).partitions().get(0).setTimestamp(timestamp);
-        ListOffsetsResponseData response = callSession(session, request, 7);
-        return response.topics().get(0).partitions().get(0).offset();
+    @Test
+    void latestGroupReturnsToTheLogEndAtWhichItBegan() throws Exception {
+        site.group.setRanElsewhere(true);
+        site.startEditor = start -> start.setLatestOffset(7);
+        assertThat(fetchPosition()).isEqualTo(toPosition(107));
+    }
+
+    /** KafkaJS answers {@code OFFSET_OUT_OF_RANGE} with this commit. */
+    @Test
+    void resetOfADeletedPositionIsStoredAsTheLogStartWithoutALeaderEpoch() throws Exception {
+        site.storeOriginOffset(2, 0);
+        site.origin.deleteRecords(5);
+
+        assertThat(commitAsMember(ORIGIN_PARTITION, -1)).isEqualTo(Errors.NONE);
+        assertThat(site.commits.get(SimulatedSite.LOCAL_ORIGIN).committedLeaderEpoch())
+                .isEqualTo(-1);
+        assertThat(fetchCommit(ORIGIN_PARTITION).committedOffset()).isEqualTo(toPosition(5));
+    }
+
+    @Test
+    void resetToTheLogEndIsWhereTheWorkersHaveRecordedIt() throws Exception {
+        site.storeOriginOffset(2, 0);
+        assertThat(commitAsMember(ORIGIN_PARTITION, -1)).isEqualTo(Errors.NONE);
+        site.startEditor = start -> start.setCommittedOffset(10).setLocal(true);
+
+        assertThat(fetchCommit(ORIGIN_PARTITION).committedOffset()).isEqualTo(toPosition(10));
+    }
+
+    @Test
+    void deletedOffsetThatTheWorkersStillHoldIsNoStart() throws Exception {
+        site.startEditor = start -> {
+            start.setCommittedOffset(10).setLocal(true);
+            site.startEditor = removed -> {};
+        };
+        assertThat(fetchPosition()).isEqualTo(-1);
     }
 }

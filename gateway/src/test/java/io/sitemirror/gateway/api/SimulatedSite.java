@@ -1,6 +1,7 @@
 package io.sitemirror.gateway.api;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -46,6 +47,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ApiMessageType;
@@ -99,6 +101,7 @@ final class SimulatedSite implements BrokerChannel, Workers, LogAccess {
     static final int COPY_PARTITION = 0;
     static final int ORIGIN_PARTITION = 1;
     static final TopicPartition LOCAL_COPY = new TopicPartition("north.orders", 0);
+    static final TopicPartition LOCAL_ORIGIN = new TopicPartition("orders", 0);
     static final Route ROUTE =
             new Route("default", 4, "east", new SiteSlots(7, List.of("north", "east", "harbor")), 0, 3);
 
@@ -126,6 +129,13 @@ final class SimulatedSite implements BrokerChannel, Workers, LogAccess {
     /** Whether Harbor has {@code orders} too. */
     boolean hasThirdOrigin;
 
+    /** The leader of the origin partition, or -1. */
+    int originLeaderId = BROKER_ID;
+
+    /** Whether the workers mirror the origin. Otherwise, no lookup in it succeeds. */
+    boolean originMirrored = true;
+
+    boolean originExists = true;
     Uuid copyTopicId = new Uuid(5, 5);
     short maxCommitVersion = 10;
     long memberTimeNanos;
@@ -261,8 +271,9 @@ final class SimulatedSite implements BrokerChannel, Workers, LogAccess {
         GroupStart.Builder result = group.clone();
         for (GroupStartQuery.Topic topic : query.getGroup().getTopicsList()) {
             OffsetCommitRequestPartition commit = commits.get(new TopicPartition(topic.getName(), 0));
-            startEditor.accept(
-                    result.addPartitionsBuilder().setCommittedOffset(commit == null ? -1 : commit.committedOffset()));
+            startEditor.accept(result.addPartitionsBuilder()
+                    .setCommittedOffset(commit == null ? -1 : commit.committedOffset())
+                    .setExcluded(topic.getName().equals("orders") && !originMirrored));
         }
         return completedFuture(GatewayAnswer.newBuilder().setGroup(result).build());
     }
@@ -272,13 +283,25 @@ final class SimulatedSite implements BrokerChannel, Workers, LogAccess {
         commits.put(LOCAL_COPY, new OffsetCommitRequestPartition().setCommittedOffset(offset));
     }
 
+    void storeOriginOffset(long offset, int leaderEpoch) {
+        commits.put(
+                LOCAL_ORIGIN,
+                new OffsetCommitRequestPartition().setCommittedOffset(offset).setCommittedLeaderEpoch(leaderEpoch));
+    }
+
+    long getOriginOffset() {
+        return commits.get(LOCAL_ORIGIN).committedOffset();
+    }
+
     long getCopyOffset() {
         return commits.get(LOCAL_COPY).committedOffset();
     }
 
     @Override
     public CompletableFuture<Long> fetchStartOffset(PartitionLog log) {
-        return getLog(log.getPartition().topic()).fetchStartOffset(log);
+        return !log.isCopy() && (originLeaderId < 0 || !originMirrored)
+                ? failedFuture(new KafkaException(log + " is not readable"))
+                : getLog(log.getPartition().topic()).fetchStartOffset(log);
     }
 
     @Override
@@ -301,6 +324,9 @@ final class SimulatedSite implements BrokerChannel, Workers, LogAccess {
                 new HashMap<>(Map.of("orders", SimulatedLog.getTopicId(0), "north.orders", copyTopicId));
         if (hasThirdOrigin) {
             ids.put("harbor.orders", new Uuid(7, 7));
+        }
+        if (!originExists) {
+            ids.remove("orders");
         }
         return ids;
     }
@@ -371,7 +397,7 @@ final class SimulatedSite implements BrokerChannel, Workers, LogAccess {
                 topic.setTopicId(getTopicIds().get(name))
                         .partitions()
                         .add(new MetadataResponsePartition()
-                                .setLeaderId(BROKER_ID)
+                                .setLeaderId(name.equals("orders") ? originLeaderId : BROKER_ID)
                                 .setLeaderEpoch(getLog(name).openLog().getLeaderEpoch()));
             } else {
                 topic.setErrorCode(Errors.UNKNOWN_TOPIC_OR_PARTITION.code());
@@ -452,7 +478,7 @@ final class SimulatedSite implements BrokerChannel, Workers, LogAccess {
     private OffsetFetchResponseData fetchOffsets(OffsetFetchRequestData request) {
         OffsetFetchResponseData response = new OffsetFetchResponseData();
         for (OffsetFetchRequestTopic topic :
-                Objects.requireNonNullElse(request.topics(), List.<OffsetFetchRequestTopic>of())) {
+                Objects.requireNonNullElseGet(request.topics(), this::listCommittedTopics)) {
             OffsetFetchResponseTopic result = new OffsetFetchResponseTopic().setName(topic.name());
             for (int index : topic.partitionIndexes()) {
                 OffsetCommitRequestPartition commit = commits.getOrDefault(
@@ -462,10 +488,23 @@ final class SimulatedSite implements BrokerChannel, Workers, LogAccess {
                         .add(new OffsetFetchResponsePartition()
                                 .setPartitionIndex(index)
                                 .setCommittedOffset(commit.committedOffset())
-                                .setCommittedLeaderEpoch(commit.committedLeaderEpoch()));
+                                .setCommittedLeaderEpoch(commit.committedLeaderEpoch())
+                                .setMetadata(commit.committedMetadata())
+                                .setErrorCode(
+                                        deniedTopics.contains(topic.name())
+                                                ? Errors.TOPIC_AUTHORIZATION_FAILED.code()
+                                                : Errors.NONE.code()));
             }
             response.topics().add(result);
         }
         return response;
+    }
+
+    private List<OffsetFetchRequestTopic> listCommittedTopics() {
+        return commits.keySet().stream()
+                .map(partition -> new OffsetFetchRequestTopic()
+                        .setName(partition.topic())
+                        .setPartitionIndexes(List.of(partition.partition())))
+                .toList();
     }
 }

@@ -201,6 +201,53 @@ class GatewayStartTest extends PositionScenario {
     }
 
     @Test
+    void partitionOfAnExcludedTopicIsNotPending() {
+        TopicCatalog catalog = harbor.catalog.get();
+        harbor.catalog.set(new TopicCatalog(
+                true, catalog.exportedTopics(), catalog.remoteTopics(), Map.of("notices", "topics.exclude")));
+        query.getTopicsBuilder(0).setName("notices");
+
+        assertThat(fetchStart().getPendingCause()).isEmpty();
+        assertThat(fetchStart().getExcluded()).isTrue();
+    }
+
+    @Test
+    void describesTheFurthestCheckpointAndFollowsARewind() {
+        query.setDescribesCheckpoints(true);
+        commitAndWait(harbor, 300);
+        commitAndWait(north, 500);
+        assertThat(fetchStart().getCheckpoint().getOffset()).isEqualTo(500);
+
+        commitAndWait(north, 20);
+        assertThat(fetchStart().getCheckpoint().getOffset()).isEqualTo(20);
+    }
+
+    @Test
+    void tellsAnAdvancingTranslationFromARewind() {
+        harbor.joinGroup(GROUP, List.of(ORIGIN));
+        mesh.advanceSeconds(1);
+        commitAndWait(north, 500);
+        assertThat(fetchStart().getTranslationAdvances()).isTrue();
+
+        commitAndWait(north, 400);
+        assertThat(fetchStart().getTranslationAdvances()).isFalse();
+    }
+
+    @Test
+    void namesTheLogEndAtWhichALatestGroupBegan() {
+        configureGroups("latest: [shipping]");
+        harbor.setPartitionCount(2);
+        mesh.advanceSeconds(30);
+        harbor.joinGroup("shipping", List.of(ORIGIN));
+        harbor.commitPosition("shipping", ORIGIN, 300);
+        mesh.advanceSeconds(5);
+        query.setGroup("shipping").getTopicsBuilder(0).setPartitions(0, 1);
+
+        assertThat(fetchStart().getCommittedOffset()).isEqualTo(-1);
+        assertThat(fetchStart().getLatestOffset()).isPositive();
+    }
+
+    @Test
     void otherWorkerNamesTheOwners() {
         assertThat(listAnswers(harbor))
                 .filteredOn(answer -> !answer.hasGroup())

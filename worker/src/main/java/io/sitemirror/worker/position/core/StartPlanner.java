@@ -1,7 +1,10 @@
 package io.sitemirror.worker.position.core;
 
+import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.offsetsync.LocalPosition;
 import io.sitemirror.worker.position.core.Position.Flag;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +61,33 @@ public final class StartPlanner {
         return replacesOffset(position, selector, translation)
                 ? new Translated(translation)
                 : new Committed(selector.isOwnCommit(translation.checkpoint()), false);
+    }
+
+    /** Returns the furthest current checkpoint, or null if only a lookup in the log can choose among them. */
+    public static @Nullable OriginPosition findCheckpoint(Group group, Position position) {
+        Selection selection = Selection.of(position.listVersions(), group.settings);
+        List<Checkpoint> checkpoints = position.listCheckpoints(selection.winners());
+        if (checkpoints.isEmpty() || selection.isIndependent()) {
+            return null;
+        }
+        Checkpoint furthest = Collections.max(
+                checkpoints,
+                Comparator.comparing(
+                        checkpoint -> checkpoint.progress().position(),
+                        Comparator.comparingInt(OriginPosition::leaderEpoch)
+                                .thenComparingLong(OriginPosition::offset)));
+        OriginPosition result = furthest.progress().position();
+        boolean comparable = selection.winners().stream()
+                        .allMatch(version -> !version.isDeleted()
+                                && version.lineage()
+                                        .rewinds()
+                                        .equals(furthest.getLineage().rewinds()))
+                && checkpoints.stream()
+                        .allMatch(other -> other.progress().position().topicId().equals(result.topicId()));
+        boolean accepted = furthest.getSite().equals(group.settings.site())
+                || (!group.settings.protectsOffsets()
+                        && furthest.progress().listGaps().isEmpty());
+        return comparable && accepted ? result : null;
     }
 
     /** Returns whether a checkpoint of {@code position} has a rewind that no checkpoint of {@code site} has. */

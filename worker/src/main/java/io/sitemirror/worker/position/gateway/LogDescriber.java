@@ -50,7 +50,11 @@ public record LogDescriber(
         RemoteTopic copy = topics.remoteTopics().get(query.getTopic());
         String exclusion = topics.excludedTopics().get(query.getTopic());
         if (origin != null && origin.topicId().equals(topicId) && query.getPartition() < origin.partitionCount()) {
-            describeOrigin(partition, query.getLeaderEpoch(), knownEntries, onAnswer);
+            if (query.getLeaderEpoch() < 0) {
+                onAnswer.accept(describeStoredHistory(partition));
+            } else {
+                describeOrigin(partition, query.getLeaderEpoch(), knownEntries, onAnswer);
+            }
         } else if (copy != null && copy.topicId().equals(topicId) && query.getPartition() < copy.partitionCount()) {
             onAnswer.accept(describeCopy(partition, copy, query.getOffsetsList()));
         } else {
@@ -77,6 +81,15 @@ public record LogDescriber(
             }
         });
         firstResult.thenRun(watch::cancel);
+    }
+
+    /** Without a leader, no record is served. An incarnation that a restore raises later only lowers a position. */
+    private GatewayAnswer.Builder describeStoredHistory(TopicIdPartition partition) {
+        OriginHistory history = offsets.findHistory(partition.topicPartition());
+        return history == null
+                ? createFailure(partition, "has a history that is still being loaded")
+                : GatewayAnswer.newBuilder()
+                        .setLog(LogDescription.newBuilder().setHistory(HistoryCodec.encodeHistory(history)));
     }
 
     private GatewayAnswer.Builder describeCopy(TopicIdPartition partition, RemoteTopic copy, List<Long> localOffsets) {

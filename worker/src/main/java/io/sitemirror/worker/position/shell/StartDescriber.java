@@ -2,6 +2,8 @@ package io.sitemirror.worker.position.shell;
 
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.history.HistoryCodec;
+import io.sitemirror.worker.offsetsync.LocalPosition;
+import io.sitemirror.worker.position.core.Checkpoint;
 import io.sitemirror.worker.position.core.OffsetPlanner;
 import io.sitemirror.worker.position.core.Position;
 import io.sitemirror.worker.position.core.StartPlanner;
@@ -44,13 +46,7 @@ record StartDescriber(
         GroupStart.Builder result = GroupStart.newBuilder().setRanElsewhere(ranElsewhere);
         for (GroupStartQuery.Topic topic : query.getTopicsList()) {
             for (int index : topic.getPartitionsList()) {
-                result.addPartitions(
-                        group == null
-                                ? PartitionStart.newBuilder()
-                                        .setCommittedOffset(Position.NO_OFFSET)
-                                        .setLocal(true)
-                                : describePartition(
-                                        group, new TopicPartition(topic.getName(), index), query.getFormerSite()));
+                result.addPartitions(describePartition(group, new TopicPartition(topic.getName(), index), query));
             }
         }
         if (group != null && result.getPartitionsList().stream().anyMatch(start -> start.getCommittedOffset() < 0)) {
@@ -121,10 +117,17 @@ record StartDescriber(
         return null;
     }
 
-    private PartitionStart.Builder describePartition(TrackedGroup group, TopicPartition partition, String formerSite) {
-        TrackedPosition tracked = group.findTracked(partition);
+    private PartitionStart.Builder describePartition(
+            @Nullable TrackedGroup group, TopicPartition partition, GroupStartQuery query) {
+        if (table.getScope().excludedTopics().contains(partition.topic())) {
+            return PartitionStart.newBuilder().setExcluded(true);
+        }
+        TrackedPosition tracked = group == null ? null : group.findTracked(partition);
         long committedOffset = tracked == null ? Position.NO_OFFSET : tracked.getCommittedOffset();
         PartitionStart.Builder result = PartitionStart.newBuilder().setCommittedOffset(committedOffset);
+        if (group == null) {
+            return result.setLocal(true);
+        }
         if (committedOffset < 0
                 && (!table.getScope().includesPartition(partition)
                         || table.groupsToSeed.contains(group)
@@ -137,6 +140,11 @@ record StartDescriber(
         }
         Position position = tracked.readPosition();
         StartPlanner.Start start = StartPlanner.planStart(group, tracked.index, view.select(tracked));
+        OriginPosition checkpoint =
+                query.getDescribesCheckpoints() ? StartPlanner.findCheckpoint(group, position) : null;
+        if (checkpoint != null) {
+            result.setCheckpoint(HistoryCodec.encodePosition(checkpoint));
+        }
         OriginPosition unclamped = position.unclamped;
         if (start instanceof StartPlanner.Pending pending) {
             return result.setPendingCause(pending.cause());
@@ -147,7 +155,13 @@ record StartDescriber(
             unclamped = translation.unclamped();
             result.setTranslatedOffset(translation.local().offset())
                     .setTranslatedMetadata(translation.getMetadata())
+                    .setTranslationAdvances(!position.lineage.lacksRewind(translation.lineage())
+                            && position.lineage.generation()
+                                    == translation.lineage().generation())
                     .setBeforeGap(StartPlanner.precedesGap(translation));
+        }
+        if (committedOffset < 0 && table.getScope().startsAtLatest(query.getGroup())) {
+            describeLatestSeed(tracked, position, result);
         }
         if (unclamped != null) {
             result.setUnclamped(HistoryCodec.encodePosition(unclamped));
@@ -156,7 +170,22 @@ record StartDescriber(
                 .setRunning(result.getLocal()
                         && position.hasOwnCommit()
                         && OffsetPlanner.hasRunningClient(group, tracked.index, view.getCurrentTimeMs()))
-                .setRewound(StartPlanner.isRewoundAfter(position, formerSite));
+                .setRewound(StartPlanner.isRewoundAfter(position, query.getFormerSite()));
+    }
+
+    /** This site exports the log end at which the group began, but does not commit it. */
+    private void describeLatestSeed(TrackedPosition tracked, Position position, PartitionStart.Builder result) {
+        for (Checkpoint checkpoint : position.listCheckpoints(table.getScope().site())) {
+            if (checkpoint.version().seed()) {
+                LocalPosition local =
+                        view.select(tracked).toLocal(checkpoint.progress().position());
+                if (local == null) {
+                    result.setPendingCause("its seed waits for a lookup");
+                } else {
+                    result.setLatestOffset(local.offset());
+                }
+            }
+        }
     }
 
     /** Adds what decides about a partition without an offset. */

@@ -1,0 +1,97 @@
+package io.sitemirror.gateway.api;
+
+import static io.sitemirror.gateway.api.SimulatedSite.ORIGIN_PARTITION;
+import static io.sitemirror.gateway.testing.SimulatedLog.toPosition;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.gateway.numbering.VirtualOffsets;
+import io.sitemirror.gateway.testing.SimulatedLog;
+import io.sitemirror.worker.history.HistoryCodec;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A partition that cannot be read fails no request, because clients would retry its other partitions too. */
+class PartitionIsolationTest extends GroupScenario {
+    private static final int PLACEHOLDER = 2;
+
+    @Test
+    void leaderlessPartitionStartsAtItsCommit() throws Exception {
+        site.storeOriginOffset(4, 0);
+        removeLeader();
+
+        assertThat(fetchCommit(ORIGIN_PARTITION).committedOffset()).isEqualTo(toPosition(4));
+    }
+
+    @Test
+    void leaderlessPartitionStartsAtItsCheckpointWhileItsTranslationWaits() throws Exception {
+        site.storeOriginOffset(4, 0);
+        site.startEditor = start -> start.setPendingCause("its translation waits for a lookup")
+                .setCheckpoint(HistoryCodec.encodePosition(new OriginPosition(SimulatedLog.getTopicId(0), 0, 7)));
+        removeLeader();
+
+        assertThat(fetchCommit(ORIGIN_PARTITION).committedOffset()).isEqualTo(toPosition(7));
+        assertThat(site.lastQuery.getDescribesCheckpoints()).isTrue();
+    }
+
+    @Test
+    void leaderlessPartitionWithoutACommitSkipsNothing() throws Exception {
+        site.group.setRanElsewhere(true);
+        removeLeader();
+
+        assertThat(fetchCommit(ORIGIN_PARTITION).committedOffset()).isEqualTo(VirtualOffsets.BEGINNING);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void onlyARewindInALeaderlessPartitionIsRefused(boolean queries) throws Exception {
+        site.storeOriginOffset(4, 0);
+        removeLeader();
+        if (queries) {
+            fetchCommit(ORIGIN_PARTITION);
+        }
+
+        assertThat(commitAsMember(ORIGIN_PARTITION, toPosition(4))).isEqualTo(Errors.NONE);
+        assertThat(commitAsMember(ORIGIN_PARTITION, toPosition(3))).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+        assertThat(site.getOriginOffset()).isEqualTo(4);
+    }
+
+    @Test
+    void unmirroredTopicHasAStartAndKeepsItsOffset() throws Exception {
+        site.originMirrored = false;
+        assertThat(fetchCommit(ORIGIN_PARTITION).committedOffset()).isEqualTo(VirtualOffsets.BEGINNING);
+
+        site.storeOriginOffset(4, 0);
+        assertThat(fetchCommit(ORIGIN_PARTITION).committedOffset()).isEqualTo(toPosition(4));
+        assertThat(commitAsMember(ORIGIN_PARTITION, toPosition(4))).isEqualTo(Errors.NONE);
+        assertThat(site.getOriginOffset()).isEqualTo(4);
+    }
+
+    @Test
+    void memberCommitsTheStartOfAPartitionThatWasDeleted() throws Exception {
+        commitAsMember(ORIGIN_PARTITION, toPosition(4));
+        site.originExists = false;
+        site.commits.clear();
+        site.refreshMetadata();
+
+        assertThat(commitAsMember(
+                        ORIGIN_PARTITION, fetchCommit(ORIGIN_PARTITION).committedOffset()))
+                .isEqualTo(Errors.NONE);
+    }
+
+    @Test
+    void placeholderNeedsNoAccessToItsLocalName() throws Exception {
+        site.deniedTopics.add("harbor.orders");
+
+        assertThat(Errors.forCode(fetchCommit(PLACEHOLDER).errorCode())).isEqualTo(Errors.NONE);
+    }
+
+    private void removeLeader() {
+        site.startEditor = site.startEditor.andThen(
+                start -> start.setLocal(start.getPendingCause().isEmpty()));
+        site.originLeaderId = -1;
+        site.refreshMetadata();
+    }
+}

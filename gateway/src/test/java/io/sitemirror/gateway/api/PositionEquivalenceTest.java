@@ -1,0 +1,145 @@
+package io.sitemirror.gateway.api;
+
+import static io.sitemirror.gateway.api.SimulatedSite.COPY_PARTITION;
+import static io.sitemirror.gateway.api.SimulatedSite.ORIGIN_PARTITION;
+import static io.sitemirror.gateway.testing.SimulatedLog.toPosition;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.gateway.numbering.VirtualOffsets;
+import io.sitemirror.gateway.testing.SimulatedLog;
+import io.sitemirror.worker.history.HistoryCodec;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A position has one value in all requests, also where the log has only markers, or nothing. */
+class PositionEquivalenceTest extends GroupScenario {
+    @Override
+    void appendRecords() {}
+
+    @Test
+    void boundsAndCommitOfAnEmptyOriginAreEqual() throws Exception {
+        long earliest = listOffset(ORIGIN_PARTITION, ListOffsetsRequest.EARLIEST_TIMESTAMP);
+        assertThat(listOffset(ORIGIN_PARTITION, ListOffsetsRequest.LATEST_TIMESTAMP))
+                .isEqualTo(earliest);
+
+        commitAsMember(ORIGIN_PARTITION, earliest);
+        assertThat(fetchCommit(ORIGIN_PARTITION).committedOffset()).isEqualTo(earliest);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void idleCommitInAnEmptyCopyKeepsTheTranslation(boolean queries) throws Exception {
+        site.copy.appendMarker(SimulatedLog.SINK_PRODUCER_ID);
+        site.storeCopyOffset(1);
+        long position = queries ? fetchPosition() : VirtualOffsets.BEGINNING;
+        assertThat(commitAsMember(COPY_PARTITION, position)).isEqualTo(Errors.NONE);
+        assertThat(site.getCopyOffset()).isEqualTo(1);
+
+        int readCount = site.copy.getReadCount();
+        commitAsMember(COPY_PARTITION, position);
+        assertThat(site.copy.getReadCount()).isEqualTo(readCount);
+
+        site.copy.appendCopies(0, 0, 5);
+        reconnect();
+        commitAsMember(COPY_PARTITION, position);
+        assertThat(site.getCopyOffset()).isEqualTo(1);
+    }
+
+    @Test
+    void positionBeforeAnOriginsMarkerIsNoRewind() throws Exception {
+        site.origin.appendRecords(10);
+        site.origin.appendMarker(3);
+        site.storeOriginOffset(11, 0);
+        commitAsMember(ORIGIN_PARTITION, toPosition(10));
+        assertThat(site.getOriginOffset()).isEqualTo(11);
+
+        site.storeOriginOffset(4, 0);
+        site.startEditor = start -> start.setTranslatedOffset(11);
+        reconnect();
+        commitAsMember(ORIGIN_PARTITION, toPosition(10));
+        assertThat(site.getOriginOffset()).isEqualTo(10);
+    }
+
+    @Test
+    void positionBeforeAnOriginsLastRecordIsARewind() throws Exception {
+        site.origin.appendRecords(10);
+        site.origin.appendMarker(3);
+        site.storeOriginOffset(11, 0);
+        commitAsMember(ORIGIN_PARTITION, toPosition(9));
+        assertThat(site.getOriginOffset()).isEqualTo(9);
+    }
+
+    /** The origin's offset 5,000 is a marker, which the checkpoint has passed and the copy has yet to reach. */
+    @Test
+    void repeatedCommitBelowItsOwnCheckpointIsNoRewind() throws Exception {
+        site.copy.appendCopies(0, 100, 10);
+        commitPosition(toPosition(5_000));
+        clampCheckpoint(0, 0, 5_001);
+        reconnect();
+
+        assertThat(commitPosition(toPosition(5_000))).isEqualTo(Errors.NONE);
+        assertThat(site.getCopyOffset()).isEqualTo(10);
+    }
+
+    @Test
+    void repeatedRewindThatTheCheckpointLacksIsARewind() throws Exception {
+        site.copy.appendCopies(0, 100, 10);
+        commitPosition(toPosition(5_000));
+        commitPosition(toPosition(4_000));
+        clampCheckpoint(0, 0, 5_000);
+        reconnect();
+
+        commitPosition(toPosition(4_000));
+        assertThat(site.getCopyOffset()).isEqualTo(9);
+    }
+
+    @Test
+    void groupGetsBackItsCommitBeyondTheCopy() throws Exception {
+        site.copy.appendCopies(0, 100, 10);
+        commitAsMember(COPY_PARTITION, toPosition(5_000));
+        reconnect();
+        assertThat(fetchCommit(COPY_PARTITION))
+                .returns(toPosition(5_000), commit -> commit.committedOffset())
+                .returns("", commit -> commit.metadata());
+
+        commitAsMember(COPY_PARTITION, toPosition(4_000));
+        assertThat(fetchPosition()).isEqualTo(toPosition(4_000));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void commitBeyondTheCopyYieldsOnlyToARewindOfAnotherSite(boolean advances) throws Exception {
+        site.copy.appendCopies(0, 100, 10);
+        commitAsMember(COPY_PARTITION, toPosition(5_000));
+        site.startEditor = start -> start.setTranslatedOffset(10)
+                .setTranslationAdvances(advances)
+                .setUnclamped(HistoryCodec.encodePosition(new OriginPosition(SimulatedLog.getTopicId(0), 0, 3_000)));
+
+        assertThat(fetchPosition()).isEqualTo(toPosition(advances ? 5_000 : 3_000));
+    }
+
+    @Test
+    void commitBeyondTheCopyDoesNotOutlastAChangeOfItsOffset() throws Exception {
+        site.copy.appendCopies(0, 100, 10);
+        commitAsMember(COPY_PARTITION, toPosition(5_000));
+        site.commits.get(SimulatedSite.LOCAL_COPY).setCommittedOffset(4);
+
+        assertThat(fetchPosition()).isEqualTo(toPosition(104));
+    }
+
+    @Test
+    void clientsMetadataIsStoredUnchanged() throws Exception {
+        site.copy.appendCopies(0, 100, 10);
+        OffsetCommitRequestData request = SampleRequests.createCommit(COPY_PARTITION, toPosition(5_000));
+        request.topics().get(0).partitions().get(0).setCommittedMetadata("batch 7");
+        sendCommit(request);
+
+        assertThat(site.commits.get(SimulatedSite.LOCAL_COPY).committedMetadata())
+                .isEqualTo("batch 7");
+    }
+}
