@@ -45,6 +45,15 @@ final class CommitCheck {
         }
     }
 
+    /**
+     * What is known about the consumer that commits a position.
+     *
+     * @param repeated whether the group has committed that position before, and no higher one
+     * @param mayHavePrefetched whether the position can follow records that it fetched at its former site, although this site
+     *     has accepted an earlier commit
+     */
+    record Committer(String clientId, boolean member, boolean repeated, boolean mayHavePrefetched) {}
+
     private final SessionContext context;
     private final StartResolver resolver;
 
@@ -126,20 +135,10 @@ final class CommitCheck {
                 !undecidable);
     }
 
-    /**
-     * Decides about a commit whose connection has not confirmed the group's position.
-     *
-     * @param repeated whether the group has committed {@code position} before, and no higher one
-     */
+    /** Decides about a commit whose connection has not confirmed the group's position. */
     CompletableFuture<Decision> decideFirst(
-            String clientId,
-            boolean member,
-            boolean repeated,
-            PartitionLog log,
-            long position,
-            LocalPosition local,
-            StartResolver.Start start) {
-        return precedesStart(log, position, local, start.position(), repeated)
+            Committer committer, PartitionLog log, long position, LocalPosition local, StartResolver.Start start) {
+        return precedesStart(log, position, local, start.position(), committer.repeated())
                 .thenCompose(precedes -> decideSuccessor(
                         log,
                         position,
@@ -149,7 +148,7 @@ final class CommitCheck {
                                 start.committedOffset(),
                                 false,
                                 false)))
-                .thenCompose(decision -> checkUnreadRecords(clientId, member, log, position, start, decision));
+                .thenCompose(decision -> checkUnreadRecords(committer, log, position, start, decision));
     }
 
     /**
@@ -169,12 +168,8 @@ final class CommitCheck {
     }
 
     private CompletableFuture<Decision> checkUnreadRecords(
-            String clientId,
-            boolean member,
-            PartitionLog log,
-            long position,
-            StartResolver.Start start,
-            Decision decision) {
+            Committer committer, PartitionLog log, long position, StartResolver.Start start, Decision decision) {
+        String clientId = committer.clientId();
         ClientPositions clientPositions = context.site().clientPositions();
         TopicPartition partition = log.getPartition().topicPartition();
         Decision accepted = start.facts().getRewound() || clientPositions.wasOutOfRange(clientId, partition)
@@ -186,7 +181,7 @@ final class CommitCheck {
                 || !decision.advances()
                 || start.position() < 0
                 || knownStart <= start.position()
-                || start.facts().getRunning()) {
+                || (start.facts().getRunning() && !committer.mayHavePrefetched())) {
             return completedFuture(accepted);
         }
 
@@ -196,16 +191,20 @@ final class CommitCheck {
                 .thenCompose(first -> start.facts().getBeforeGap() && first.offset() > start.localOffset()
                         ? completedFuture(true)
                         : resolver.passesUnreadSegment(log, start, fetchStart, first.offset()))
-                .thenApply(unread -> {
-                    if (!unread) {
-                        return accepted;
-                    }
-                    // A member gets the group's position when it rejoins.
-                    boolean rewinds = !member && knownStart != ClientPositions.UNKNOWN_START;
-                    if (rewinds) {
-                        clientPositions.requestRewind(clientId, partition, position, start.position());
-                    }
-                    return new Decision(rewinds ? Action.REWIND : Action.REFUSE, -1, -1, false, false);
-                });
+                .thenApply(unread -> unread ? returnToStart(committer, log, position, start) : accepted);
+    }
+
+    /** Stores nothing, and sends the consumer to the group's position. A member gets that when it rejoins. */
+    Decision returnToStart(Committer committer, PartitionLog log, long position, StartResolver.Start start) {
+        ClientPositions clientPositions = context.site().clientPositions();
+        TopicPartition partition = log.getPartition().topicPartition();
+        boolean rewinds = !committer.member()
+                && clientPositions.findStart(committer.clientId(), partition, position)
+                        != ClientPositions.UNKNOWN_START;
+        if (rewinds) {
+            clientPositions.requestRewind(
+                    committer.clientId(), partition, position, Math.max(VirtualOffsets.BEGINNING, start.position()));
+        }
+        return new Decision(rewinds ? Action.REWIND : Action.REFUSE, -1, -1, false, false);
     }
 }

@@ -50,11 +50,10 @@ final class LookupFailures {
         }
     }
 
-    /** {@code lookup} is a completed result of {@link #findClientPosition}. */
-    static boolean isBeyondOrigin(CompletableFuture<LocalPosition> lookup) {
-        return lookup.handle((local, failure) ->
-                        failure != null && Failures.unwrap(failure) instanceof BeyondOriginException)
-                .join();
+    /** Returns the cause for which the completed {@code lookup} has failed, or null. */
+    static @Nullable Throwable findFailure(CompletableFuture<?> lookup) {
+        Throwable failure = lookup.handle((result, cause) -> cause).join();
+        return failure == null ? null : Failures.unwrap(failure);
     }
 
     /**

@@ -5,6 +5,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.sitemirror.gateway.api.CommitCheck.Action;
 import io.sitemirror.gateway.api.CommitCheck.Decision;
+import io.sitemirror.gateway.api.LookupFailures.BeyondOriginException;
+import io.sitemirror.gateway.log.AmbiguousPositionException;
 import io.sitemirror.gateway.log.LocalPosition;
 import io.sitemirror.gateway.log.PartitionLog;
 import io.sitemirror.gateway.numbering.VirtualOffsets;
@@ -43,6 +45,11 @@ final class OffsetCommitHandler {
         final OffsetCommitRequestPartition request;
         final OffsetCommitResponsePartition result;
         final CompletableFuture<LocalPosition> lookup;
+
+        SessionPositions.@Nullable Entry previous;
+
+        /** See {@link SessionPositions.Entry}. */
+        long prefetchedEpochStart;
 
         /** Null while the decision needs the group's current position. */
         @Nullable
@@ -178,6 +185,9 @@ final class OffsetCommitHandler {
                 LocalPosition local = LookupFailures.getResult(context, commit.log, commit.lookup);
                 long position = commit.request.committedOffset();
                 SessionPositions.Entry previous = positions.findEntry(body.groupId(), commit.virtual);
+                commit.previous = previous;
+                commit.prefetchedEpochStart =
+                        previous == null ? VirtualOffsets.BEGINNING : previous.prefetchedEpochStart();
                 if (local == null
                         && commit.log.getLeaderId() < 0
                         && previous != null
@@ -190,9 +200,10 @@ final class OffsetCommitHandler {
                         && formerSite == null
                         && previous != null
                         && (isMember() || !previous.queried())
+                        && !previous.mayEnterPrefetchedEpoch(position)
                         && (previous.confirmed() || CommitCheck.isUndecidable(position, local))) {
                     commit.pendingDecision = check.decideSuccessor(commit.log, position, local, previous);
-                } else if (local != null || !LookupFailures.isBeyondOrigin(commit.lookup)) {
+                } else if (!(LookupFailures.findFailure(commit.lookup) instanceof BeyondOriginException)) {
                     unchecked.add(commit);
                 }
             }
@@ -236,14 +247,26 @@ final class OffsetCommitHandler {
         private CompletableFuture<Decision> decideCommit(PartitionCommit commit, StartResolver.Start start) {
             String clientId = request.header().clientId();
             long position = commit.request.committedOffset();
-            if (commit.lookup.isCompletedExceptionally() || StartResolver.isUnreadable(commit.log, start.facts())) {
+            SessionPositions.Entry previous = commit.previous;
+            CommitCheck.Committer committer = new CommitCheck.Committer(
+                    clientId,
+                    isMember(),
+                    context.site().members().isHighestCommit(body.groupId(), commit.virtual, position),
+                    formerSite != null || (previous != null && previous.mayEnterPrefetchedEpoch(position)));
+            Throwable failure = LookupFailures.findFailure(commit.lookup);
+            if (failure instanceof AmbiguousPositionException) {
+                return completedFuture(check.returnToStart(committer, commit.log, position, start));
+            }
+            if (failure != null || StartResolver.isUnreadable(commit.log, start.facts())) {
                 return completedFuture(CommitCheck.decideUnlocated(commit.log, position, start));
             }
             if (position == CommitCheck.LOG_END) {
                 return check.decideReset(clientId, commit.log, start);
             }
-            boolean repeated = context.site().members().isHighestCommit(body.groupId(), commit.virtual, position);
-            return check.decideFirst(clientId, isMember(), repeated, commit.log, position, commit.lookup.join(), start);
+            if (previous == null && !isMember() && !start.facts().getLocal() && commit.log.isCopy()) {
+                commit.prefetchedEpochStart = commit.log.getProvenance().getLatestEpochStart();
+            }
+            return check.decideFirst(committer, commit.log, position, commit.lookup.join(), start);
         }
 
         private CompletableFuture<Void> applyDecisions(
@@ -332,7 +355,8 @@ final class OffsetCommitHandler {
                                         commit.request.committedOffset(),
                                         decision.offset(),
                                         decision.confirmed(),
-                                        /* queried= */ false));
+                                        /* queried= */ false,
+                                        commit.prefetchedEpochStart));
                     }
                 });
             });
@@ -350,8 +374,7 @@ final class OffsetCommitHandler {
         private void reportUnreadRecords(PartitionCommit commit, String consequence) {
             reportFailure(
                     commit.virtual,
-                    new KafkaException("Its commit passes records of " + commit.log + " that its former site lacks. "
-                            + consequence));
+                    new KafkaException("Its commit may pass unread records of " + commit.log + ". " + consequence));
         }
 
         private boolean isMember() {

@@ -171,6 +171,7 @@ final class OffsetFetchHandler {
                         .recordCheckpoint(
                                 request.header().clientId(), log.getPartition().topicPartition(), position);
             }
+            SessionPositions.Entry previous = positions.findEntry(body.groupId(), partition);
             positions.putEntry(
                     body.groupId(),
                     partition,
@@ -178,7 +179,8 @@ final class OffsetFetchHandler {
                             position,
                             start.committedOffset(),
                             VirtualOffsets.isSameEpoch(start.position(), start.localPosition()),
-                            /* queried= */ true));
+                            /* queried= */ true,
+                            previous == null ? VirtualOffsets.BEGINNING : previous.prefetchedEpochStart()));
             return new OffsetFetchResponsePartition()
                     .setCommittedOffset(position)
                     .setMetadata(start.metadata());

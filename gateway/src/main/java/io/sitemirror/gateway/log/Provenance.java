@@ -43,6 +43,9 @@ public interface Provenance {
     /** Returns the incarnation that an origin's next record gets, if it has {@code leaderEpoch} and {@code offset}. */
     int predictIncarnation(int leaderEpoch, long offset);
 
+    /** Returns the position at which the latest leader epoch starts that any site is known to have served, or 0. */
+    long getLatestEpochStart();
+
     /** Returns the writer of the batch from {@code baseOffset} up to {@code endOffset}. */
     Writer findWriter(long producerId, long baseOffset, long endOffset);
 

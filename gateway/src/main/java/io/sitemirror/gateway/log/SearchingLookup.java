@@ -223,8 +223,7 @@ public final class SearchingLookup implements OffsetLookup {
         int epoch = previous != null ? previous.localEpoch() : next != null ? next.localEpoch() : log.getLeaderEpoch();
         LocalPrefix prefix = log.getProvenance().getPrefix();
         if (previous != null && previous.localOffset() < prefix.endOffset() && prefix.isAmbiguous(position)) {
-            throw new KafkaException("The position " + position + " from another site is among the adopted records of "
-                    + log + "; restart the consumer, which then gets its group's translated offset");
+            throw new AmbiguousPositionException(log, position);
         }
         if (position > nextOffset) {
             return neighbors.failure() == null && bounds.endOffset() > offset

@@ -103,13 +103,28 @@ final class LogNumbering {
                 () -> index < 0 ? HistoryEntry.NO_ID : segments.get(index).historyId());
     }
 
+    private boolean hasHistory(Segment segment) {
+        return incarnations.findRange(segment.start().topicId()) != null;
+    }
+
+    /**
+     * A topic that never had records has no history either, and must not renumber its predecessors. The end of the last segment
+     * is not known, but workers that stored an earlier history store one for any record, which waits for it.
+     */
+    private boolean isEmptySuccessor(int index) {
+        return segments.subList(0, index).stream().anyMatch(this::hasHistory)
+                && (index == segments.size() - 1
+                        || segments.get(index + 1).previousEnd().offset()
+                                <= segments.get(index).start().offset());
+    }
+
     /** A topic without a history gets one only while its origin exports it. */
     private LocalPrefix findPrefix(LogDescription description, int slot) {
         Uuid exportedId = TopicIds.fromProto(description.getOriginTopicId());
         for (int index = segments.size() - 1; index >= 0; index--) {
             Uuid topicId = segments.get(index).start().topicId();
             boolean last = index == segments.size() - 1;
-            if (incarnations.findRange(topicId) != null || topicId.equals(exportedId)) {
+            if (hasHistory(segments.get(index)) || topicId.equals(exportedId) || isEmptySuccessor(index)) {
                 continue;
             }
             if (last) {

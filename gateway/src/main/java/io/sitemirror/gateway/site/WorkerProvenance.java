@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.gateway.log.LocalPrefix;
 import io.sitemirror.gateway.log.Provenance;
+import io.sitemirror.gateway.numbering.VirtualOffsets;
 import io.sitemirror.worker.history.HistoryCodec;
 import io.sitemirror.worker.history.HistoryEntry;
 import io.sitemirror.worker.kafka.TopicIds;
@@ -108,6 +109,17 @@ final class WorkerProvenance implements Provenance {
             throw new KafkaException("The history of " + partition.topicPartition() + " has not been loaded");
         }
         return known.predictOriginIncarnation(partition.topicId(), nextEpoch, offset);
+    }
+
+    @Override
+    public long getLatestEpochStart() {
+        return witnessed.getEntries().stream()
+                .filter(entry ->
+                        VirtualOffsets.isEncodable(entry.incarnation(), entry.leaderEpoch(), entry.startOffset()))
+                .mapToLong(entry ->
+                        VirtualOffsets.encodeOffset(entry.incarnation(), entry.leaderEpoch(), entry.startOffset()))
+                .max()
+                .orElse(VirtualOffsets.BEGINNING);
     }
 
     @Override

@@ -5,8 +5,10 @@ import static io.sitemirror.gateway.api.SimulatedSite.callSession;
 import static io.sitemirror.gateway.testing.SimulatedLog.toPosition;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sitemirror.gateway.log.LocalPrefix;
 import io.sitemirror.gateway.numbering.VirtualOffsets;
 import io.sitemirror.gateway.site.PendingResets;
+import io.sitemirror.worker.route.Route;
 import java.time.Duration;
 import java.util.Collections;
 import org.apache.kafka.common.TopicPartition;
@@ -15,6 +17,7 @@ import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -234,6 +237,55 @@ class OffsetCommitHandlerTest extends GroupScenario {
         assertThat(sendCommit(SampleRequests.createCommit(PLACEHOLDER, toPosition(5))))
                 .isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
         assertThat(commitAsMember(PLACEHOLDER, toPosition(5))).isEqualTo(Errors.NONE);
+    }
+
+    /** It has fetched the replacement at its former site, and processes that after its first commit here. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void prefetchedRecordsDoNotPassALostTailAfterAnAcceptedCommit(boolean member) throws Exception {
+        site.storeCopyOffset(4);
+        replaceTail();
+        OffsetCommitRequestData request = SampleRequests.createCommit(COPY_PARTITION, toPosition(105));
+        if (member) {
+            Route route = SimulatedSite.ROUTE;
+            site.members.recordMember(
+                    new Route(route.name(), 3, "north", route.slots(), -1, 2), "billing", "member", 45_000);
+            site.memberError = Errors.UNKNOWN_MEMBER_ID;
+            request.setMemberId("member").setGenerationIdOrMemberEpoch(4);
+        }
+        assertThat(sendCommit(request)).isEqualTo(Errors.NONE);
+        site.startEditor = start -> start.setLocal(true).setRunning(true);
+
+        request.topics().get(0).partitions().get(0).setCommittedOffset(IN_REPLACEMENT);
+        assertThat(sendCommit(request)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+        assertThat(site.getCopyOffset()).isEqualTo(5);
+    }
+
+    @Test
+    void consumerPassesATailThatWasLostAfterItsMove() throws Exception {
+        site.storeCopyOffset(4);
+        assertThat(commitPosition(toPosition(105))).isEqualTo(Errors.NONE);
+        site.startEditor = start -> start.setLocal(true).setRunning(true);
+        replaceTail();
+
+        assertThat(commitPosition(IN_REPLACEMENT)).isEqualTo(Errors.NONE);
+        assertThat(site.getCopyOffset()).isEqualTo(12);
+    }
+
+    @Test
+    void consumerWhosePositionIsAmongAdoptedRecordsIsReturnedToItsGroupsOffset() throws Exception {
+        site.copy.setPrefix(new LocalPrefix(10, 1, 0, 110));
+        site.storeCopyOffset(4);
+        assertThat(commitAsMember(COPY_PARTITION, toPosition(106))).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+
+        ClientSession reader = openReader();
+        fetchRecords(reader, toPosition(106));
+        assertThat(commitPosition(toPosition(106))).isEqualTo(Errors.NONE);
+        fetchRecords(reader, toPosition(106));
+        site.resetTimeMs += PendingResets.PROPAGATION_DELAY_MS;
+        assertThat(fetchRecords(reader, toPosition(106)).errorCode()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE.code());
+        assertThat(listLatestOffset(reader)).isEqualTo(VirtualOffsets.encodeLocalOffset(1, 4));
+        assertThat(site.getCopyOffset()).isEqualTo(4);
     }
 
     /** Returns the connection of a consumer that has come from the replacement, and has been told to reset its position. */

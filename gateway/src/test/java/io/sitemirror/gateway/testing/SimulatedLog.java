@@ -54,6 +54,7 @@ public final class SimulatedLog implements LogAccess, Provenance {
     private int leaderEpoch;
     private int readBytes = 300;
     private int readCount;
+    private LocalPrefix prefix = LocalPrefix.NONE;
 
     public SimulatedLog(boolean copy) {
         this.copy = copy;
@@ -115,6 +116,10 @@ public final class SimulatedLog implements LogAccess, Provenance {
         batches.subList(batches.size() - batchCount, batches.size()).clear();
         endOffset = batches.isEmpty() ? 0 : batches.get(batches.size() - 1).endOffset();
         entries.removeIf(entry -> entry.localOffset() >= endOffset);
+    }
+
+    public void setPrefix(LocalPrefix prefix) {
+        this.prefix = prefix;
     }
 
     /** Marks the end of a lost tail or a former topic in a copy. */
@@ -259,13 +264,23 @@ public final class SimulatedLog implements LogAccess, Provenance {
     }
 
     @Override
+    public long getLatestEpochStart() {
+        long last = entries.isEmpty() ? 0 : entries.get(entries.size() - 1).virtualOffset();
+        return entries.stream()
+                .mapToLong(Entry::virtualOffset)
+                .filter(offset -> VirtualOffsets.isSameEpoch(offset, last))
+                .min()
+                .orElse(VirtualOffsets.BEGINNING);
+    }
+
+    @Override
     public Writer findWriter(long producerId, long baseOffset, long batchEndOffset) {
         return sinkProducerIds.contains(producerId) ? Writer.WORKER : Writer.UNKNOWN;
     }
 
     @Override
     public LocalPrefix getPrefix() {
-        return LocalPrefix.NONE;
+        return prefix;
     }
 
     @Override
