@@ -48,7 +48,7 @@ final class ClassicGroupHandler {
                 .thenCompose(unused -> context.<JoinGroupResponseData>forwardMemberRequest(request, body))
                 .thenApply(response -> {
                     handover.removeMember(body.groupId(), body.memberId());
-                    handover.recordAnswer(
+                    handover.recordClassicAnswer(
                             body.groupId(), response.memberId(), response.errorCode(), body.sessionTimeoutMs());
                     response.members()
                             .forEach(member -> member.setMetadata(metadata.toVirtualSubscription(member.metadata())));

@@ -183,6 +183,7 @@ final class FetchHandler {
                 context.site()
                         .resets()
                         .recordSeek(clientId, new TopicPartition(topic, partition.partition()), position);
+                context.site().clientPositions().removeDeletedStarts(clientId, key);
                 if (progress == null) {
                     progress = new Progress(
                             clientId,
@@ -214,7 +215,9 @@ final class FetchHandler {
                 if (cursor != null && !outOfRangePartitions.isEmpty()) {
                     outOfRangePartitions.remove(local.topicPartition());
                 }
-                if (read.reader().isOutOfRange()) {
+                boolean outOfRange = read.reader().isOutOfRange();
+                read.progress().run.setOutOfRange(outOfRange);
+                if (outOfRange) {
                     // Earlier fetches at the position do not show that it is from this log's history.
                     outOfRangePartitions.add(local.topicPartition());
                     context.site()

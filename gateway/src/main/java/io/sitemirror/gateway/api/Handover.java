@@ -54,6 +54,8 @@ final class Handover {
     /** The group whose member was unknown to the coordinator after a switch. */
     private @Nullable String movedGroupId;
 
+    private @Nullable String classicGroupId;
+
     Handover(SessionContext context) {
         this.context = context;
         members = context.site().members();
@@ -74,8 +76,21 @@ final class Handover {
         return groupId.equals(movedGroupId) || members.hasRunElsewhere(context.route(), groupId);
     }
 
+    /** Returns whether the coordinator has accepted a classic member of the group on this connection. */
+    boolean hasClassicMember(String groupId) {
+        return groupId.equals(classicGroupId);
+    }
+
+    /** Like {@link #recordAnswer}, for the classic protocol. */
+    void recordClassicAnswer(String groupId, String memberId, short errorCode, int sessionTimeoutMs) {
+        if (errorCode == Errors.NONE.code()) {
+            classicGroupId = groupId;
+        }
+        recordAnswer(groupId, memberId, errorCode, sessionTimeoutMs);
+    }
+
     /** Records the coordinator's answer to a member's request. */
-    void recordAnswer(String groupId, String memberId, short errorCode, int sessionTimeoutMs) {
+    private void recordAnswer(String groupId, String memberId, short errorCode, int sessionTimeoutMs) {
         if (errorCode == Errors.NONE.code()) {
             members.recordMember(context.route(), groupId, memberId, sessionTimeoutMs);
         } else {
@@ -124,7 +139,8 @@ final class Handover {
     /** A classic member's next heartbeat cannot be requested, so the answer to this one is delayed. */
     CompletableFuture<HeartbeatResponseData> convertHeartbeat(
             HeartbeatRequestData request, HeartbeatResponseData response) {
-        recordAnswer(request.groupId(), request.memberId(), response.errorCode(), MemberRegistry.UNKNOWN_TIMEOUT);
+        recordClassicAnswer(
+                request.groupId(), request.memberId(), response.errorCode(), MemberRegistry.UNKNOWN_TIMEOUT);
         if (!isUnknownMember(response.errorCode()) || findFormerSite(request.groupId(), request.memberId()) == null) {
             return completedFuture(response);
         }

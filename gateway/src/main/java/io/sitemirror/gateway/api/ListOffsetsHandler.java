@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.sitemirror.gateway.log.PartitionLog;
 import io.sitemirror.gateway.numbering.VirtualOffsets;
+import io.sitemirror.gateway.site.ClientPositions;
 import io.sitemirror.gateway.transport.Request;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -82,20 +83,16 @@ final class ListOffsetsHandler {
                     result.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code());
                     if (log == null) {
                         context.getPartitions().refreshMetadata();
-                    } else if (queries.putIfAbsent(
-                                    log.getPartition().topicPartition(),
-                                    new Query(
-                                            log,
-                                            request.header().clientId(),
-                                            selectTimestamp(log, partition.timestamp()),
-                                            result))
-                            == null) {
+                    } else if (!queries.containsKey(log.getPartition().topicPartition())) {
+                        String clientId = request.header().clientId();
+                        long timestamp = selectTimestamp(clientId, log, partition.timestamp());
+                        queries.put(log.getPartition().topicPartition(), new Query(log, clientId, timestamp, result));
                         localPartitions.addPartition(
                                 log.getPartition().topic(),
                                 new ListOffsetsPartition()
                                         .setPartitionIndex(log.getPartition().partition())
                                         .setCurrentLeaderEpoch(log.getLeaderEpoch())
-                                        .setTimestamp(selectTimestamp(log, partition.timestamp())));
+                                        .setTimestamp(timestamp));
                     }
                 }
             }
@@ -137,9 +134,16 @@ final class ListOffsetsHandler {
      * A position from another site can be below this log's start, where a reset to the end would skip all retained records. The
      * consumer continues at the log start, to which the workers also raise a translation.
      */
-    private long selectTimestamp(PartitionLog log, long timestamp) {
-        return timestamp == ListOffsetsRequest.LATEST_TIMESTAMP
-                        && outOfRangePartitions.contains(log.getPartition().topicPartition())
+    private long selectTimestamp(String clientId, PartitionLog log, long timestamp) {
+        if (timestamp != ListOffsetsRequest.LATEST_TIMESTAMP) {
+            return timestamp;
+        }
+        ClientPositions positions = context.site().clientPositions();
+        TopicPartition partition = log.getPartition().topicPartition();
+        if (!outOfRangePartitions.contains(partition) && positions.takeDeletedStart(clientId, partition)) {
+            outOfRangePartitions.add(partition);
+        }
+        return outOfRangePartitions.contains(partition) || positions.claimReset(clientId, partition, this)
                 ? ListOffsetsRequest.EARLIEST_TIMESTAMP
                 : timestamp;
     }

@@ -7,6 +7,7 @@ import io.sitemirror.gateway.log.PartitionLog;
 import io.sitemirror.gateway.numbering.VirtualOffsets;
 import io.sitemirror.gateway.transport.Request;
 import io.sitemirror.worker.proto.GroupStartQuery;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -126,24 +127,61 @@ final class OffsetFetchHandler {
 
             starts.replaceAll(
                     (log, start) -> start.thenCompose(result -> replaceResetPolicy(log, result, ranElsewhere)));
-            return context.awaitAll(starts.values()).thenCompose(unused -> {
-                for (var entry : logs.entrySet()) {
-                    Throwable failure = requireNonNull(starts.get(entry.getValue()))
-                            .handle((start, cause) -> cause)
-                            .join();
-                    if (failure != null || !entry.getValue().isValid()) {
-                        return retryAttempt(
-                                entry.getKey(),
-                                failure != null ? failure : new KafkaException("Its log changed during the lookup"));
-                    }
+            Map<PartitionLog, CompletableFuture<Long>> logStarts = findLogStarts(logs.values(), commits);
+            return context.awaitAll(starts.values())
+                    .thenCompose(unused -> context.awaitAll(logStarts.values()))
+                    .thenCompose(unused -> {
+                        for (var entry : logs.entrySet()) {
+                            Throwable failure = requireNonNull(starts.get(entry.getValue()))
+                                    .handle((start, cause) -> cause)
+                                    .join();
+                            if (failure != null || !entry.getValue().isValid()) {
+                                return retryAttempt(
+                                        entry.getKey(),
+                                        failure != null
+                                                ? failure
+                                                : new KafkaException("Its log changed during the lookup"));
+                            }
+                        }
+                        logStarts.forEach((log, logStart) -> recordDeletedStart(
+                                log, requireNonNull(starts.get(log)).join(), logStart.join()));
+                        logs.forEach((partition, log) -> results.put(
+                                partition,
+                                acceptStart(
+                                        partition,
+                                        log,
+                                        requireNonNull(starts.get(log)).join())));
+                        return completedFuture(
+                                createResponse(partitions, partition -> requireNonNull(results.get(partition)))
+                                        .setThrottleTimeMs(commits.throttleTimeMs()));
+                    });
+        }
+
+        /** Only a member is certain to fetch or reset next. An observer of the group must get the log end. */
+        private Map<PartitionLog, CompletableFuture<Long>> findLogStarts(
+                Collection<PartitionLog> logs, StartResolver.Commits commits) {
+            Map<PartitionLog, CompletableFuture<Long>> logStarts = new HashMap<>();
+            for (PartitionLog log : handover.hasClassicMember(body.groupId()) ? logs : List.<PartitionLog>of()) {
+                if (requireNonNull(commits.partitions().get(log.getPartition().topicPartition()))
+                                .committedOffset()
+                        >= 0) {
+                    logStarts.put(
+                            log, context.site().lookup().findStartOffset(log).exceptionally(failure -> 0L));
                 }
-                logs.forEach((partition, log) -> results.put(
-                        partition,
-                        acceptStart(
-                                partition, log, requireNonNull(starts.get(log)).join())));
-                return completedFuture(createResponse(partitions, partition -> requireNonNull(results.get(partition)))
-                        .setThrottleTimeMs(commits.throttleTimeMs()));
-            });
+            }
+            return logStarts;
+        }
+
+        /** Sarama resets a position below the log start without fetching there. */
+        private void recordDeletedStart(PartitionLog log, StartResolver.Start start, long logStartOffset) {
+            if (start.localPosition() > VirtualOffsets.BEGINNING
+                    && start.position() == start.localPosition()
+                    && start.localOffset() < logStartOffset) {
+                context.site()
+                        .clientPositions()
+                        .recordDeletedStart(
+                                request.header().clientId(), log.getPartition().topicPartition());
+            }
         }
 
         private CompletableFuture<StartResolver.Start> replaceResetPolicy(

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 
@@ -26,6 +27,7 @@ public final class ClientPositions {
 
     private final Map<Key, List<FetchRun>> runs = new ConcurrentHashMap<>();
     private final Set<Key> outOfRangeKeys = ConcurrentHashMap.newKeySet();
+    private final Map<Key, Integer> deletedStartCounts = new ConcurrentHashMap<>();
     private final Map<Key, Long> checkpoints = new ConcurrentHashMap<>();
 
     /** Records where a connection has begun to fetch. It must call {@link #removeRun} when it closes. */
@@ -75,6 +77,38 @@ public final class ClientPositions {
     public boolean isOutOfRange(String clientId, TopicPartition partition) {
         return runs.getOrDefault(new Key(clientId, partition), List.of()).stream()
                 .anyMatch(FetchRun::isOutOfRange);
+    }
+
+    /**
+     * Returns whether a lookup of {@code latest} on {@code connection} is taken for the reset of a consumer that fetches on
+     * another one. Each consumer has one such connection, so one that stays out of range does not mislead all with its ID.
+     */
+    public boolean claimReset(String clientId, TopicPartition partition, Object connection) {
+        return runs.getOrDefault(new Key(clientId, partition), List.of()).stream()
+                .anyMatch(run -> run.claimReset(connection));
+    }
+
+    /** Records that OffsetFetch has given a member a position below the log start, which it may reset without a fetch. */
+    public void recordDeletedStart(String clientId, TopicPartition partition) {
+        if (deletedStartCounts.size() >= MAX_ENTRY_COUNT) {
+            deletedStartCounts.clear();
+        }
+        deletedStartCounts.merge(new Key(clientId, partition), 1, Integer::sum);
+    }
+
+    /** Removes one such record, and returns whether it existed. */
+    public boolean takeDeletedStart(String clientId, TopicPartition partition) {
+        AtomicBoolean found = new AtomicBoolean();
+        deletedStartCounts.computeIfPresent(new Key(clientId, partition), (key, count) -> {
+            found.set(true);
+            return count == 1 ? null : count - 1;
+        });
+        return found.get();
+    }
+
+    /** Removes all such records, because the client has begun to fetch. */
+    public void removeDeletedStarts(String clientId, TopicPartition partition) {
+        deletedStartCounts.remove(new Key(clientId, partition));
     }
 
     /** Records that OffsetFetch has given the client a position beyond its group's committed offset. */

@@ -1,5 +1,8 @@
 package io.sitemirror.gateway.site;
 
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
 /** The positions that one connection has fetched in one partition. Only that connection's thread advances it. */
 public final class FetchRun {
     public static final long NO_REWIND = -1;
@@ -9,6 +12,9 @@ public final class FetchRun {
     private volatile long rewindPosition = NO_REWIND;
 
     private volatile boolean outOfRange;
+
+    /** The other connection that has asked for {@code latest} first since then. */
+    private final AtomicReference<@Nullable Object> resetConnection = new AtomicReference<>();
 
     FetchRun(long position) {
         startPosition = position;
@@ -34,8 +40,15 @@ public final class FetchRun {
     /** Records whether the last fetch was told that its position is deleted or replaced. */
     public void setOutOfRange(boolean outOfRange) {
         if (this.outOfRange != outOfRange) {
+            resetConnection.set(null);
             this.outOfRange = outOfRange;
         }
+    }
+
+    /** Returns whether {@code connection} is the one other connection on which the consumer is taken to reset its position. */
+    boolean claimReset(Object connection) {
+        return outOfRange
+                && (resetConnection.compareAndSet(null, connection) || connection.equals(resetConnection.get()));
     }
 
     boolean isOutOfRange() {

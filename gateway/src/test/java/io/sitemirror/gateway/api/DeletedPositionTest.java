@@ -1,0 +1,99 @@
+package io.sitemirror.gateway.api;
+
+import static io.sitemirror.gateway.api.SimulatedSite.ORIGIN_PARTITION;
+import static io.sitemirror.gateway.api.SimulatedSite.callSession;
+import static io.sitemirror.gateway.testing.SimulatedLog.toPosition;
+import static io.sitemirror.testing.KnownBug.expectFailure;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A consumer whose position is deleted continues at the log start, whichever connections its client uses. */
+class DeletedPositionTest extends GroupScenario {
+    private static final long DELETED = toPosition(2);
+    private static final long LOG_START = toPosition(5);
+    private static final long LOG_END = toPosition(10);
+
+    private final ClientSession reader = site.openSession(ListenerRole.CONSUMERS, SimulatedSite.BROKER_ID);
+
+    @BeforeEach
+    void deleteRecords() {
+        site.origin.deleteRecords(5);
+    }
+
+    /** franz-go has one connection for fetches, and one for other requests. */
+    @Test
+    void resetOnAnotherConnectionGetsTheLogStartUntilTheConsumerFetchesThere() throws Exception {
+        assertThat(fetchRecords(reader, DELETED)).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
+        assertThat(listLatestOffset()).isEqualTo(LOG_START);
+        assertThat(listLatestOffset()).isEqualTo(LOG_START);
+
+        assertThat(fetchRecords(reader, LOG_START)).isEqualTo(Errors.NONE);
+        assertThat(listLatestOffset()).isEqualTo(LOG_END);
+    }
+
+    @Test
+    void consumerThatStaysOutOfRangeAffectsOnlyOneOtherConnectionOfItsClientId() throws Exception {
+        fetchRecords(reader, DELETED);
+        listLatestOffset();
+        reconnect();
+
+        assertThat(listLatestOffset()).isEqualTo(LOG_END);
+    }
+
+    /** Sarama compares its offset with both bounds, and then applies its policy without a fetch. */
+    @Test
+    void memberThatResetsBeforeItsFirstFetchGetsTheLogStart() throws Exception {
+        site.storeOriginOffset(2, 0);
+        callSession(session, new HeartbeatRequestData().setGroupId("billing").setMemberId("member"), 3);
+        fetchCommit(ORIGIN_PARTITION);
+        reconnect();
+        assertThat(listLatestOffset()).isEqualTo(LOG_START);
+        assertThat(listLatestOffset()).isEqualTo(LOG_START);
+
+        fetchRecords(session, LOG_START);
+        assertThat(listLatestOffset()).isEqualTo(LOG_END);
+    }
+
+    @Test
+    void observerOfAGroupGetsTheLogEnd() throws Exception {
+        site.storeOriginOffset(2, 0);
+        fetchCommit(ORIGIN_PARTITION);
+
+        assertThat(listLatestOffset()).isEqualTo(LOG_END);
+    }
+
+    /** KafkaJS commits -1 on its coordinator's connection. */
+    @Test
+    void resetOfAConsumerWithoutAnOffsetIsStoredAsTheLogStart() throws Exception {
+        fetchRecords(reader, DELETED);
+        commitAsMember(ORIGIN_PARTITION, -1);
+
+        assertThat(site.getOriginOffset()).isEqualTo(5);
+    }
+
+    @Test
+    void endOffsetsAfterAnOutOfRangeErrorIsTheLogEnd() throws Exception {
+        fetchRecords(session, DELETED);
+
+        expectFailure(
+                "gateway-end-offset-is-log-start",
+                "end offset",
+                () -> assertThat(listLatestOffset()).as("end offset").isEqualTo(LOG_END));
+    }
+
+    private long listLatestOffset() throws Exception {
+        return listOffset(ORIGIN_PARTITION, ListOffsetsRequest.LATEST_TIMESTAMP);
+    }
+
+    private static Errors fetchRecords(ClientSession connection, long position) throws Exception {
+        FetchResponseData response =
+                callSession(connection, SampleRequests.createFetch(ORIGIN_PARTITION, position), 12);
+        return Errors.forCode(response.responses().get(0).partitions().get(0).errorCode());
+    }
+}
