@@ -1,0 +1,20 @@
+# A deleted position blocks KafkaJS, and makes franz-go and Sarama skip
+
+Fixed within one gateway, and for KafkaJS across gateways. **Found by** an independent test of the gateway (KafkaJS), and by a review of the clients' source (the others).
+
+**Symptom.** A KafkaJS group whose position was deleted received nothing from any partition, also after a restart.
+
+**Cause.** `latest` was replaced by the log start only on the connection that had got `OFFSET_OUT_OF_RANGE`. Three clients reset otherwise.
+
+| Client | Its reset | Fix |
+|---|---|---|
+| KafkaJS | It commits -1. The workers record the log end for that, and OffsetFetch waited for ever for the two to agree. | If the position is deleted, the log start is stored instead, without a leader epoch. Any other -1 is answered with the workers' offset, once a listing of all offsets shows that it is no deletion. |
+| franz-go | It asks on another connection. | One other connection of the client ID gets the log start while the fetch is out of range. More would let a stuck consumer mislead all clients with a default ID. |
+| Sarama | It compares its offset with the bounds, and never fetches there. | A classic member's OffsetFetch notes a deleted start, and one connection of its client ID then gets the log start. |
+
+franz-go and Sarama were not run; the tests send their requests. They still skip if the two requests reach different gateways, as does any client whose gateway or site changes between them.
+Storing each such reset at all sites, as `PendingResets` does, was not built: a consumer that exits on the error would change `latest` for its client ID for a day.
+
+**Test.** `DeletedPositionTest`, and the two `reset` cases of `OffsetFetchHandlerTest`.
+
+**Cost.** One batched lookup of the log start per OffsetFetch of a classic member. KafkaJS's `resetOffsets` to the log end needs a second call if the group's position is deleted.
