@@ -81,7 +81,7 @@ The first version added 15 ms even without ACLs. A stream had one request at a t
 Without an authorizer, a topic had 9.6 and 19 ms, and a compacted one, whose policy is verified, 10.2 and 42 ms.
 Tests: `ChangedSettingsTest`, `CopyAdmissionIT`. With the gate and the derived denials disabled, 15 of the first one's 18 cases failed, and the new ones of the second that depend on those.
 
-**What remains.** The listing comes from one broker, so a change counts once every broker has applied it. A cluster that is restarted with its first authorizer is listed only after the leader has seen that.
+**What remains.** The listing comes from [two brokers](bugs/settings-verified-at-lagging-broker.md), so a change counts once every broker has applied it. A cluster that is restarted with its first authorizer is listed only after the leader has seen that.
 
 ## Internal topics
 

@@ -5,12 +5,14 @@ import static org.apache.kafka.common.config.TopicConfig.CLEANUP_POLICY_CONFIG;
 
 import io.sitemirror.worker.kafka.BrokerClient;
 import io.sitemirror.worker.kafka.ConnectionRange;
+import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.acl.AccessControlEntryFilter;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclBindingFilter;
@@ -26,13 +28,18 @@ import org.apache.kafka.common.resource.PatternType;
 import org.apache.kafka.common.resource.ResourcePatternFilter;
 import org.apache.kafka.common.resource.ResourceType;
 
-/** Reads from the broker that the metadata service prefers. */
+/** Reads from a {@link BrokerPair}. */
 public final class BrokerSettingsReader implements SettingsReader {
     private static final AclBindingFilter TOPIC_ACLS = new AclBindingFilter(
             new ResourcePatternFilter(ResourceType.TOPIC, null, PatternType.ANY), AccessControlEntryFilter.ANY);
 
     private final BrokerClient client;
-    private List<DescribeAclsResource> resources = List.of();
+    private final BrokerPair aclBrokers = new BrokerPair(this::listBrokerIds);
+    private final BrokerPair policyBrokers = new BrokerPair(this::listBrokerIds);
+
+    /** The last two responses that equal {@link #acls}. Each broker has its own order. */
+    private final ArrayDeque<List<DescribeAclsResource>> equalResponses = new ArrayDeque<>();
+
     private Set<AclBinding> acls = Set.of();
 
     public BrokerSettingsReader(BrokerClient client) {
@@ -41,8 +48,12 @@ public final class BrokerSettingsReader implements SettingsReader {
 
     @Override
     public void listTopicAcls(Consumer<Set<AclBinding>> onResult, Consumer<KafkaException> onFailure) {
+        aclBrokers.sendRequest(this::requestAcls, onResult, onFailure);
+    }
+
+    private void requestAcls(int brokerId, Consumer<Set<AclBinding>> onResult, Consumer<KafkaException> onFailure) {
         client.send(
-                BrokerClient.ANY_BROKER,
+                brokerId,
                 ConnectionRange.LOOKUP_INDEX,
                 new DescribeAclsRequest.Builder(TOPIC_ACLS),
                 (DescribeAclsResponse response) -> {
@@ -50,13 +61,23 @@ public final class BrokerSettingsReader implements SettingsReader {
                         onFailure.accept(response.error().exception());
                         return;
                     }
-                    if (!response.acls().equals(resources)) {
-                        resources = response.acls();
-                        acls = new HashSet<>(DescribeAclsResponse.aclBindings(resources));
-                    }
-                    onResult.accept(acls);
+                    onResult.accept(convertAcls(response.acls()));
                 },
                 onFailure);
+    }
+
+    private Set<AclBinding> convertAcls(List<DescribeAclsResource> resources) {
+        if (!equalResponses.contains(resources)) {
+            Set<AclBinding> listedAcls = new HashSet<>(DescribeAclsResponse.aclBindings(resources));
+            if (!listedAcls.equals(acls)) {
+                acls = listedAcls;
+                equalResponses.clear();
+            } else if (equalResponses.size() == 2) {
+                equalResponses.remove();
+            }
+            equalResponses.add(resources);
+        }
+        return acls;
     }
 
     @Override
@@ -68,15 +89,26 @@ public final class BrokerSettingsReader implements SettingsReader {
                         .setResourceType(ConfigResource.Type.TOPIC.id())
                         .setResourceName(topic)
                         .setConfigurationKeys(List.of(CLEANUP_POLICY_CONFIG))));
-        client.send(
-                BrokerClient.ANY_BROKER,
-                ConnectionRange.LOOKUP_INDEX,
-                new DescribeConfigsRequest.Builder(data),
-                (DescribeConfigsResponse response) -> onResult.accept(response.data().results().stream()
-                        .filter(BrokerSettingsReader::isCompacted)
-                        .map(DescribeConfigsResult::resourceName)
-                        .collect(Collectors.toSet())),
+        policyBrokers.<Set<String>>sendRequest(
+                (brokerId, onAnswer, onBrokerFailure) -> client.send(
+                        brokerId,
+                        ConnectionRange.LOOKUP_INDEX,
+                        new DescribeConfigsRequest.Builder(data),
+                        (DescribeConfigsResponse response) -> onAnswer.accept(response.data().results().stream()
+                                .filter(BrokerSettingsReader::isCompacted)
+                                .map(DescribeConfigsResult::resourceName)
+                                .collect(Collectors.toSet())),
+                        onBrokerFailure),
+                onResult,
                 onFailure);
+    }
+
+    /** Bootstrap servers have negative IDs. */
+    private Set<Integer> listBrokerIds() {
+        return client.getMetadata().fetch().nodes().stream()
+                .map(Node::id)
+                .filter(id -> id >= 0)
+                .collect(Collectors.toSet());
     }
 
     private static boolean isCompacted(DescribeConfigsResult result) {

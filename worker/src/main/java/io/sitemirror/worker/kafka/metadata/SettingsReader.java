@@ -5,7 +5,7 @@ import java.util.function.Consumer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.acl.AclBinding;
 
-/** Asks one broker for current topic settings. Each call gets one callback, on the caller's scheduler and not inside the call. */
+/** Asks the brokers for current topic settings. Each call gets one callback, on the caller's scheduler and not inside the call. */
 public interface SettingsReader {
     /** Lists the ACLs of all topics. An equal result is usually the same instance as the previous one. */
     void listTopicAcls(Consumer<Set<AclBinding>> onResult, Consumer<KafkaException> onFailure);
