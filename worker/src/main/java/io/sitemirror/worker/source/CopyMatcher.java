@@ -148,9 +148,7 @@ final class CopyMatcher implements CopySearch {
             OriginHeader predecessor = finding.predecessor();
             OriginPosition start = predecessor == null ? getStart(probe.index()) : predecessor.getNextPosition();
             if (finding.next() != null
-                    && (isTopicGone()
-                            || lineage.isLost(probe.index())
-                            || isReplacedBefore(probe.index(), start.offset()))) {
+                    && (isTopicGone() || mayBeLost(probe.index()) || isReplacedBefore(probe.index(), start.offset()))) {
                 if (isTopicGone() || start.equals(getStart(probe.index())) || reachesEpochOf(start)) {
                     probes.addFirst(new Probe(Purpose.RECORDS, probe.index(), limitToHeldEpoch(probe.index(), start)));
                 }
@@ -256,7 +254,7 @@ final class CopyMatcher implements CopySearch {
             if (!target.segmentHasRecord() && getStart(index).offset() == position.offset() && !isTopicGone()) {
                 return new Probe(Purpose.RECORDS_BY_EPOCHS, index, position);
             }
-            return ((isLastOfTopic(index) && !lineage.isLost(index))
+            return ((isLastOfTopic(index) && !mayBeLost(index))
                             ? isTopicGone() && mayLackSegment(index)
                             : isPositionLost())
                     ? new Probe(Purpose.LATER_RECORD, index, getStart(index))
@@ -270,6 +268,15 @@ final class CopyMatcher implements CopySearch {
         }
         return createProbe(
                 follows ? Purpose.RECORDS : Purpose.RECORDS_IF_LATER, index, lineage.findPosition(index, passedEnd));
+    }
+
+    /** The origin has lost the target's position, and this copy may not have learnt that it has lost its last segment too. */
+    private boolean mayBeLost(int index) {
+        return lineage.isLost(index)
+                || (origin.verdict() == Verdict.DIVERGED
+                        && isLast(index)
+                        && !servedByOrigin
+                        && !lineage.isOnChain(index));
     }
 
     /** Adds probes for the lost tails below {@code endIndex} that the target lacks. A returned tail breaks the order of the IDs. */
