@@ -167,13 +167,16 @@ public final class CopyCodec {
                         : null,
                 options.hasNewTopicId() ? TopicIds.fromProto(options.getNewTopicId()) : null,
                 options.getOriginServes(),
-                options.getCurrentAgeMs());
+                options.getCurrentAgeMs(),
+                new TombstoneCoverage(options.getTombstonesSinceMs(), options.getTombstoneRetentionMs()));
     }
 
     private static void encodeOrigin(OriginState origin, CopyOptions.Builder options) {
         options.setOriginVerdict(CopyOptions.Verdict.valueOf(origin.verdict().name()))
                 .setOriginServes(origin.serves())
-                .setCurrentAgeMs(origin.currentAgeMs());
+                .setCurrentAgeMs(origin.currentAgeMs())
+                .setTombstonesSinceMs(origin.tombstones().sinceMs())
+                .setTombstoneRetentionMs(origin.tombstones().retentionMs());
         if (origin.start() != null) {
             options.setOriginStart(encodePoint(origin.start()));
         }

@@ -14,11 +14,19 @@ import org.jspecify.annotations.Nullable;
  * @param restart where another topic or history starts, or null if the stream continues the target's
  * @param lossEnd the end of the offsets that follow, which neither the origin nor the peer can send; or null
  * @param lastRecords the last record of each segment that the target may lack, in answer to an audit
+ * @param hasAllTombstones whether the stream ends rather than skip an offset that may have had a tombstone which the target needs
  */
 public record CopyStart(
-        @Nullable OriginPosition restart, @Nullable OriginPosition lossEnd, List<RecordFingerprint> lastRecords) {
+        @Nullable OriginPosition restart,
+        @Nullable OriginPosition lossEnd,
+        List<RecordFingerprint> lastRecords,
+        boolean hasAllTombstones) {
     public CopyStart(@Nullable OriginPosition restart, @Nullable OriginPosition lossEnd) {
-        this(restart, lossEnd, List.of());
+        this(restart, lossEnd, List.of(), false);
+    }
+
+    public CopyStart withAllTombstones() {
+        return new CopyStart(restart, lossEnd, lastRecords, true);
     }
 
     /** Decodes the answer to a request for the records after {@code position}. */
@@ -38,11 +46,11 @@ public record CopyStart(
             PayloadReader.checkRange("offset", last.getRecord().getOffset(), FeedProtocol.MAX_OFFSET);
             lastRecords.add(RecordFingerprint.fromProto(TopicIds.fromProto(last.getTopicId()), last.getRecord()));
         }
-        return new CopyStart(restart, lossEnd, lastRecords);
+        return new CopyStart(restart, lossEnd, lastRecords, message.getHasAllTombstones());
     }
 
     public FeedEvent.CopyFound toProto() {
-        FeedEvent.CopyFound.Builder message = FeedEvent.CopyFound.newBuilder();
+        FeedEvent.CopyFound.Builder message = FeedEvent.CopyFound.newBuilder().setHasAllTombstones(hasAllTombstones);
         if (restart != null) {
             message.setRestart(CopyCodec.encodePoint(restart));
         }

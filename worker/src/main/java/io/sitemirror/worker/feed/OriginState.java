@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param newTopicId the ID of the origin's topic, if the target's copy has not reached that topic
  * @param serves whether the origin has accepted the target's subscription on its current connection
  * @param currentAgeMs the target was current from before its disconnected peers went dark until this long ago; 0 if unknown
+ * @param tombstones which tombstones the target needs
  */
 public record OriginState(
         Verdict verdict,
@@ -19,7 +20,8 @@ public record OriginState(
         @Nullable Successor successor,
         @Nullable Uuid newTopicId,
         boolean serves,
-        long currentAgeMs) {
+        long currentAgeMs,
+        TombstoneCoverage tombstones) {
     /** The origin's answer to the target's position. */
     public enum Verdict {
         NONE,

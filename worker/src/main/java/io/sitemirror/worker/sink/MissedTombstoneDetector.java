@@ -4,11 +4,13 @@ import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.feed.PackedRecords;
 import io.sitemirror.worker.feed.RecordBlock;
 import io.sitemirror.worker.feed.RecordFingerprint;
+import io.sitemirror.worker.feed.TombstoneCoverage;
 import io.sitemirror.worker.runtime.Scheduler;
 import io.sitemirror.worker.sink.divergence.SearchScope;
 import io.sitemirror.worker.sink.status.PartitionProblems;
 import io.sitemirror.worker.sink.tombstone.RepairBudget;
 import io.sitemirror.worker.sink.tombstone.TombstoneRepair;
+import io.sitemirror.worker.topic.CopyHistory;
 import io.sitemirror.worker.topic.CopyRetention;
 import io.sitemirror.worker.topic.RemoteTopic;
 import java.util.concurrent.TimeUnit;
@@ -88,7 +90,23 @@ final class MissedTombstoneDetector {
     /** Returns whether a cleaner can have removed a tombstone that the origin wrote after the position of {@code queue}. */
     boolean mayMissTombstones(RecordQueue queue) {
         long maxAgeMs = getMaxAgeMs(queue);
-        return !isRecent(queue, maxAgeMs) && isOld(getLastTimestamp(queue), maxAgeMs);
+        return !isNew(maxAgeMs) && !isCurrent(queue, maxAgeMs) && isOld(getLastTimestamp(queue), maxAgeMs);
+    }
+
+    /** A tombstone is later than the value that it deletes, and than the time at which a copy could read that value. */
+    TombstoneCoverage findNeededTombstones(RecordQueue queue) {
+        long timestamp = getLastTimestamp(queue);
+        return new TombstoneCoverage(
+                Math.max(settings.get().topic().history().createdMs(), isInFuture(timestamp) ? 0 : timestamp),
+                getRetentionMs());
+    }
+
+    /** A repair finds only the keys that the copy has had, so it depends on the copy's start. */
+    TombstoneCoverage findCopiedTombstones() {
+        CopyHistory history = settings.get().topic().history();
+        return history.lateStart() || problems.mayHaveMissedTombstones()
+                ? TombstoneCoverage.NONE
+                : new TombstoneCoverage(history.createdMs(), getRetentionMs());
     }
 
     /** The next old gap starts another repair. */
@@ -104,8 +122,12 @@ final class MissedTombstoneDetector {
         RemoteTopic topic = settings.get().topic();
         return topic.origin().isCompacted()
                         || getLastTimestamp(queue) <= topic.history().compactionEndedMs()
-                ? Math.max(settings.get().tombstoneRetentionMs(), MIN_AGE_MS)
+                ? getRetentionMs()
                 : Long.MAX_VALUE;
+    }
+
+    private long getRetentionMs() {
+        return Math.max(settings.get().tombstoneRetentionMs(), MIN_AGE_MS);
     }
 
     private void reportGap() {
@@ -119,7 +141,13 @@ final class MissedTombstoneDetector {
     /** Returns the first offset that {@code block} skips if that may be older than {@code maxAgeMs}, and -1 otherwise. */
     private long findOldGap(RecordBlock block, long startOffset, long maxAgeMs, RecordQueue queue) {
         PackedRecords records = block.records();
-        if (block.nextPosition().offset() - startOffset <= records.size() || isRecent(queue, maxAgeMs)) {
+        if (block.nextPosition().offset() - startOffset <= records.size()
+                || isCurrent(queue, maxAgeMs)
+                || queue.hasPeerAllTombstones()) {
+            return -1;
+        }
+        // A peer's records are as old as its last contact with the origin, however new this copy is.
+        if (isNew(maxAgeMs) && (queue.isSubscribedToPeer() || queue.isFilledByOrigin())) {
             return -1;
         }
         int index = 0;
@@ -130,18 +158,23 @@ final class MissedTombstoneDetector {
         return isOld(timestamp, maxAgeMs) ? startOffset + index : -1;
     }
 
-    /** Returns whether the copy was created or current within {@code maxAgeMs}. */
-    private boolean isRecent(RecordQueue queue, long maxAgeMs) {
+    private boolean isNew(long maxAgeMs) {
+        return scheduler.getCurrentTimeMillis()
+                        - settings.get().topic().history().createdMs()
+                <= maxAgeMs;
+    }
+
+    private boolean isCurrent(RecordQueue queue, long maxAgeMs) {
         return maxAgeMs == Long.MAX_VALUE
-                || scheduler.getCurrentTimeMillis()
-                                - settings.get().topic().history().createdMs()
-                        <= maxAgeMs
                 || queue.hasReceivedAllWithin(TimeUnit.MILLISECONDS.toNanos(maxAgeMs), scheduler.getNanoTime());
     }
 
     private boolean isOld(long timestamp, long maxAgeMs) {
-        long nowMs = scheduler.getCurrentTimeMillis();
-        return timestamp < nowMs - maxAgeMs || timestamp > nowMs + MIN_AGE_MS;
+        return timestamp < scheduler.getCurrentTimeMillis() - maxAgeMs || isInFuture(timestamp);
+    }
+
+    private boolean isInFuture(long timestamp) {
+        return timestamp > scheduler.getCurrentTimeMillis() + MIN_AGE_MS;
     }
 
     private static long getLastTimestamp(RecordQueue queue) {

@@ -720,7 +720,8 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
                     queue.hasCaughtUp() ? queue.getCaughtUpNanos() : Long.MIN_VALUE,
                     upstreams.waitsForDisconnectedPeer() ? null : queue.findQueuedEnd(),
                     upstreams.isServedByOrigin() && !isBlocked(),
-                    fenceRequest != FenceRequest.NONE);
+                    fenceRequest != FenceRequest.NONE,
+                    tombstones.findCopiedTombstones());
         }
 
         @Override

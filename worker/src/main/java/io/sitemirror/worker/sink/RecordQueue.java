@@ -13,6 +13,7 @@ import io.sitemirror.worker.feed.OtherLastRecord;
 import io.sitemirror.worker.feed.PackedRecords;
 import io.sitemirror.worker.feed.RecordBlock;
 import io.sitemirror.worker.feed.RecordFingerprint;
+import io.sitemirror.worker.feed.TombstoneCoverage;
 import io.sitemirror.worker.history.HistoryEntry;
 import io.sitemirror.worker.history.OriginHistory;
 import io.sitemirror.worker.offsetsync.PartitionRecorder;
@@ -98,6 +99,12 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
 
     /** Only skipped offsets have started the position's leader epoch, and a peer could compare no record with its own. */
     private boolean epochLacksRecord;
+
+    /** See {@link CopyStart#hasAllTombstones}. */
+    private boolean peerHasAllTombstones;
+
+    /** Whether this owner has begun with an empty copy, and has received records only from the origin. */
+    private boolean filledByOrigin;
 
     private boolean originStalled;
     private boolean allOffsetsExpected;
@@ -185,6 +192,7 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
             entries.add(new StreamHistoryId(HistoryEntry.NO_ID));
         }
         if (servedByPeer) {
+            filledByOrigin = false;
             originEnd.raiseKnownOffset(block.endOffset());
         } else {
             originEnd.setKnownOffset(block.endOffset());
@@ -291,6 +299,7 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
         }
         subscribedTopicId = topicId;
         servedByPeer = false;
+        filledByOrigin |= position == null;
         allOffsetsExpected = expectsAllOffsets || position != null;
         receivedPosition = position;
         unresolvedDivergence = null;
@@ -310,6 +319,7 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
         subscription = peerSubscription;
         subscribedTopicId = topicId;
         servedByPeer = true;
+        peerHasAllTombstones = start.hasAllTombstones();
         receivedPosition = position;
         clock.onSubscribed(peerSubscription);
         OriginPosition restart = start.restart();
@@ -348,6 +358,18 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
     /** See {@link MissedTombstoneDetector#mayMissTombstones}. */
     boolean mayMissTombstones() {
         return tombstones.mayMissTombstones(this);
+    }
+
+    TombstoneCoverage findNeededTombstones() {
+        return tombstones.findNeededTombstones(this);
+    }
+
+    boolean isFilledByOrigin() {
+        return filledByOrigin;
+    }
+
+    boolean hasPeerAllTombstones() {
+        return isSubscribedToPeer() && peerHasAllTombstones;
     }
 
     /** Returns whether the origin has accepted the position of the subscription on its current connection. */
@@ -445,6 +467,7 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
         }
         clear();
         heldRecords.clear();
+        filledByOrigin = false;
         position = resumePosition;
         lastCopiedRecord = position == null ? null : RecordFingerprint.selectForPosition(position, lastRecord);
         return true;

@@ -553,7 +553,8 @@ final class UpstreamSelector implements PeerSearch.Listener {
                 successor,
                 target.hasTopic(topicId) ? null : topicId,
                 isServedByOrigin(),
-                currentPeriods.findCurrentAgeMs(context.scheduler().getNanoTime()));
+                currentPeriods.findCurrentAgeMs(context.scheduler().getNanoTime()),
+                queue.findNeededTombstones());
         return new CopyRequest(position, target, origin, target.lastRecord() == null || !queue.mayMissTombstones());
     }
 

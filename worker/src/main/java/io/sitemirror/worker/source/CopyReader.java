@@ -186,6 +186,9 @@ final class CopyReader implements LogCursor, LogListener {
         if (request.follow() ? newState.servedByOrigin() : appended && waitsForAppends) {
             listener.onCopyActive();
         }
+        if (scan != null) {
+            scan.setSuspectsSkippedOffsets(mayLackTombstones(newState));
+        }
         if (!found && matchedState != null && !hasSameSegments(matchedState.map(), newState.map())) {
             restartSearch();
         }
@@ -200,6 +203,12 @@ final class CopyReader implements LogCursor, LogListener {
                     request.audit() ? new CopyAudit(newState, request) : new CopyMatcher(newState, compacted, request);
             startNextProbe();
         }
+    }
+
+    private boolean mayLackTombstones(CopyStates.State current) {
+        return compacted
+                && !request.acceptsCompaction()
+                && !current.tombstones().coversTarget(request.origin().tombstones());
     }
 
     /** Returns whether the target cannot append a record that reaches this copy after the answer. */
@@ -315,9 +324,7 @@ final class CopyReader implements LogCursor, LogListener {
                 if (next.skipsEarlierRecords()) {
                     scan.skipEarlierRecords();
                 }
-                if (compacted && !request.acceptsCompaction()) {
-                    scan.suspectSkippedOffsets();
-                }
+                scan.setSuspectsSkippedOffsets(mayLackTombstones(requireNonNull(state)));
                 openCursor(offset);
                 onState(requireNonNull(state));
             });
@@ -326,7 +333,7 @@ final class CopyReader implements LogCursor, LogListener {
                 ? current.getEnd() != CopyListener.End.COMPLETE
                 : !awaitsAppends(requireNonNull(matchedState))) {
             if (current instanceof CopyAudit audit && !audit.getLastRecords().isEmpty()) {
-                listener.onCopyFound(new CopyStart(null, null, audit.getLastRecords()));
+                listener.onCopyFound(new CopyStart(null, null, audit.getLastRecords(), false));
             }
             endStream(current.getEnd());
         } else {
@@ -403,9 +410,11 @@ final class CopyReader implements LogCursor, LogListener {
         found = true;
         paused = true;
         current.updateMap(requireNonNull(state).map());
-        current.startServing(answer.start().getBlockStart(request.position()), answer.holePolicy());
+        OriginPosition start = answer.start().getBlockStart(request.position());
+        current.startServing(start, answer.holePolicy());
         openCursor(current.getNextCopyOffset());
-        listener.onCopyFound(answer.start());
+        boolean hasAllTombstones = compacted && !answer.holePolicy().test(CopyScan.Hole.COMPACTED, start.offset() + 1);
+        listener.onCopyFound(hasAllTombstones ? answer.start().withAllTombstones() : answer.start());
         if (!cancelled) {
             sendHistory(current);
         }

@@ -145,9 +145,9 @@ final class CopyScan {
         skipsEarlierRecords = true;
     }
 
-    /** Takes the offsets that this copy never got for compacted ones, because the origin may have removed a tombstone there. */
-    void suspectSkippedOffsets() {
-        suspectsSkippedOffsets = true;
+    /** Sets whether the offsets that this copy never got count as compacted, because they may have had a tombstone. */
+    void setSuspectsSkippedOffsets(boolean suspects) {
+        suspectsSkippedOffsets = suspects;
     }
 
     void setLogStartOffset(long offset) {

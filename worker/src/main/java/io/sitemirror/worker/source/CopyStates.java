@@ -2,6 +2,7 @@ package io.sitemirror.worker.source;
 
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.feed.RecordHold;
+import io.sitemirror.worker.feed.TombstoneCoverage;
 import io.sitemirror.worker.history.OriginHistory;
 import io.sitemirror.worker.offsetsync.map.OffsetMap;
 import io.sitemirror.worker.runtime.Cancellable;
@@ -28,6 +29,7 @@ public final class CopyStates {
      * @param queuedEnd the position after the records that the writer is about to append to the last segment, or null
      * @param servedByOrigin whether the writer appends what the origin sends
      * @param fencePending whether a {@link Writer#requestFence} has yet to take effect
+     * @param tombstones which tombstones of the origin the writer has copied or inferred
      */
     public record State(
             OffsetMap map,
@@ -35,7 +37,8 @@ public final class CopyStates {
             long caughtUpNanos,
             @Nullable OriginPosition queuedEnd,
             boolean servedByOrigin,
-            boolean fencePending) {}
+            boolean fencePending,
+            TombstoneCoverage tombstones) {}
 
     /** Appends to one copy. */
     public interface Writer {

@@ -20,7 +20,8 @@
  *   <li>A lost tail is served from the last offset that the peer certainly has. The peer drops the records that it
  *       finds in its earlier segments.
  *   <li>Records that compaction has removed are passed, because later ones supersede them. A peer that is more than
- *       {@code delete.retention.ms} behind waits for the origin at any skipped offset, which can have had a tombstone.
+ *       {@code delete.retention.ms} behind waits for the origin there, because one can have been a tombstone. So it does
+ *       at any skipped offset, unless this copy has had all tombstones that it needs ({@code TombstoneCoverage}).
  *   <li>At records that retention has deleted, and at skipped offsets of a map that was rebuilt from headers, the peer
  *       waits for the origin. It passes them once the origin lacks them too or is declared lost.
  *   <li>Foreign and adopted records are never served. No record is served to its origin, or to a site that the

@@ -12,6 +12,7 @@ import io.sitemirror.worker.feed.CopyStart;
 import io.sitemirror.worker.feed.OriginState;
 import io.sitemirror.worker.feed.RecordBlock;
 import io.sitemirror.worker.feed.TargetCopy;
+import io.sitemirror.worker.feed.TombstoneCoverage;
 import io.sitemirror.worker.history.OriginHistory;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.kafka.produce.ProduceBatch;
@@ -988,7 +989,14 @@ class PeerCopyTest {
                         new CopyRequest(
                                         start,
                                         TargetCopy.createEmpty(true),
-                                        new OriginState(OriginState.Verdict.NONE, null, null, null, false, 0),
+                                        new OriginState(
+                                                OriginState.Verdict.NONE,
+                                                null,
+                                                null,
+                                                null,
+                                                false,
+                                                0,
+                                                TombstoneCoverage.NONE),
                                         true)
                                 .withFollow(),
                         new CopyListener() {

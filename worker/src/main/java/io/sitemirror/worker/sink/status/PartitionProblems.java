@@ -159,6 +159,11 @@ public final class PartitionProblems {
                 "Save the records that only the copy holds, and then delete it so that it is rebuilt. Raise delete.retention.ms above the longest outage plus its recovery time.");
     }
 
+    /** Returns whether that incident is open, or the stored incidents are unknown. */
+    public boolean mayHaveMissedTombstones() {
+        return !areIncidentsLoaded() || findOpenIncident(POSSIBLE_MISSED_TOMBSTONES) != null;
+    }
+
     public void reportOriginRecreated(OriginPosition previous, OriginPosition start) {
         reportIncident(
                 ORIGIN_RECREATED,
