@@ -90,7 +90,7 @@ final class MissedTombstoneDetector {
     /** Returns whether a cleaner can have removed a tombstone that the origin wrote after the position of {@code queue}. */
     boolean mayMissTombstones(RecordQueue queue) {
         long maxAgeMs = getMaxAgeMs(queue);
-        return !isNew(maxAgeMs) && !isCurrent(queue, maxAgeMs) && isOld(getLastTimestamp(queue), maxAgeMs);
+        return !isNew(maxAgeMs) && !isCurrent(queue, maxAgeMs) && isOld(getLastTimestamp(queue), maxAgeMs, queue);
     }
 
     /** A tombstone is later than the value that it deletes, and than the time at which a copy could read that value. */
@@ -155,7 +155,7 @@ final class MissedTombstoneDetector {
             index++;
         }
         long timestamp = index > 0 ? records.getTimestamp(index - 1) : getLastTimestamp(queue);
-        return isOld(timestamp, maxAgeMs) ? startOffset + index : -1;
+        return isOld(timestamp, maxAgeMs, queue) ? startOffset + index : -1;
     }
 
     private boolean isNew(long maxAgeMs) {
@@ -169,8 +169,11 @@ final class MissedTombstoneDetector {
                 || queue.hasReceivedAllWithin(TimeUnit.MILLISECONDS.toNanos(maxAgeMs), scheduler.getNanoTime());
     }
 
-    private boolean isOld(long timestamp, long maxAgeMs) {
-        return timestamp < scheduler.getCurrentTimeMillis() - maxAgeMs || isInFuture(timestamp);
+    /** A producer's clock may be ahead, so timestamps count only while this owner has not been behind for {@code maxAgeMs}. */
+    private boolean isOld(long timestamp, long maxAgeMs, RecordQueue queue) {
+        return TimeUnit.NANOSECONDS.toMillis(scheduler.getNanoTime() - queue.getReceivedAllNanos()) > maxAgeMs
+                || timestamp < scheduler.getCurrentTimeMillis() - maxAgeMs
+                || isInFuture(timestamp);
     }
 
     private boolean isInFuture(long timestamp) {

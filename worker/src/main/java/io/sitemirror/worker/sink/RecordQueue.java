@@ -695,6 +695,11 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
                 : Math.max(0, originEnd.estimateOffset(clock.getReceivedAllNanos(), nowNanos) - position.offset());
     }
 
+    /** Returns the latest time at which all that was readable at the origin had been received, or else that of the takeover. */
+    long getReceivedAllNanos() {
+        return clock.getReceivedAllNanos();
+    }
+
     boolean hasReceivedAllWithin(long maxAgeNanos, long nowNanos) {
         long receivedAllNanos = clock.getReceivedAllNanos();
         return receivedAllNanos > takeoverNanos && nowNanos - receivedAllNanos <= maxAgeNanos;

@@ -195,11 +195,12 @@ final class SinkTask {
     /** A leader of an earlier release stores no history, so the partitions that this worker saw being added count too. */
     private RemoteTopic addObservedHistory(RemoteTopic topic) {
         int initialCount = initialPartitionCounts.merge(topic.topicId(), topic.getInitialPartitionCount(), Math::min);
-        return topic.withHistory(new CopyHistory(
+        CopyHistory history = new CopyHistory(
                         topic.history().newTopic(),
                         topic.partitionCount() - initialCount,
                         topic.history().createdMs())
-                .withCompactionEnd(topic.history().compactionEndedMs()));
+                .withCompactionEnd(topic.history().compactionEndedMs());
+        return topic.withHistory(topic.history().lateStart() ? history.withLateStart() : history);
     }
 
     private FlowCounters getCounters(String origin) {

@@ -355,6 +355,24 @@ class MissedTombstoneTest extends LinkedSinkScenario {
                 scanErrors::add);
     }
 
+    @Test
+    void ownerThatHasBeenBehindForTheTombstoneRetentionDoesNotTrustTimestamps() {
+        long timestamp =
+                target.simulation.getCurrentTimeMillis() + Duration.ofMinutes(2).toMillis();
+        origin.appendRecords(
+                List.of(new LogRecord(0, timestamp, ByteBuffer.wrap(new byte[] {0}), VALUE, new Header[0])));
+        target.startOwner();
+        target.advanceMillis(5_000);
+        setPaused(true);
+        appendRecord(0, null);
+        appendRecord(1, VALUE);
+        waitAndRemoveTombstones();
+
+        setPaused(false);
+
+        assertThat(getLiveKeys(copy)).containsExactly(1);
+    }
+
     private void deleteKeyAndWait(int minutes, boolean compacts) {
         appendRecord(0, null);
         appendRecord(1, VALUE);

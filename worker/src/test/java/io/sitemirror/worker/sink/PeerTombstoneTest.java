@@ -8,9 +8,12 @@ import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.sink.ThreeSiteFixture.Site;
 import io.sitemirror.worker.testing.SimulatedLog;
+import io.sitemirror.worker.topic.RemoteTopic;
+import io.sitemirror.worker.topic.TopicCatalog;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
@@ -108,6 +111,21 @@ class PeerTombstoneTest {
         sites.isolate(sites.harbor);
         expireFirstKey();
         sites.east.problems.reportDataLoss(POSSIBLE_MISSED_TOMBSTONES, ThreeSiteFixture.COPY + "-0", "cause", "fix");
+
+        assertHarborWaitsForNorth();
+    }
+
+    /** A copy with another start position may never have had the key. */
+    @Test
+    void waitsForTheOriginIfThePeerMayHaveStartedLate() {
+        RemoteTopic copy = sites.east.catalog.get().remoteTopics().get(ThreeSiteFixture.COPY);
+        sites.east.catalog.set(new TopicCatalog(
+                true,
+                Map.of(),
+                Map.of(copy.name(), copy.withHistory(copy.history().withLateStart())),
+                Map.of()));
+        sites.isolate(sites.harbor);
+        expireFirstKey();
 
         assertHarborWaitsForNorth();
     }
