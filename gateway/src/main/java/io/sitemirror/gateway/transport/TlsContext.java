@@ -1,6 +1,13 @@
 package io.sitemirror.gateway.transport;
 
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslProvider;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
+import io.sitemirror.worker.link.netty.InMemoryHandshake;
 import io.sitemirror.worker.status.ProblemRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -12,6 +19,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLException;
 import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.config.ConfigDef;
@@ -104,6 +113,30 @@ public final class TlsContext {
     private static SslFactory createFactory(ConnectionMode mode, Source source) {
         SslFactory factory = new SslFactory(mode);
         factory.configure(DEFINITION.parse(source.properties()));
+        if (mode == ConnectionMode.SERVER) {
+            checkHandshake(factory);
+        }
         return factory;
+    }
+
+    /** Kafka accepts a key store without a key, and a key that belongs to another certificate. */
+    private static void checkHandshake(SslFactory factory) {
+        SSLEngine server = factory.createSslEngine("localhost", 0);
+        server.setNeedClientAuth(false);
+        try {
+            // Whether clients trust the certificate is unknown here. The signature is verified regardless.
+            SslContext client = SslContextBuilder.forClient()
+                    .sslProvider(SslProvider.JDK)
+                    .trustManager(InsecureTrustManagerFactory.INSTANCE)
+                    .endpointIdentificationAlgorithm(null)
+                    .protocols(server.getEnabledProtocols())
+                    .ciphers(List.of(server.getEnabledCipherSuites()))
+                    .build();
+            InMemoryHandshake.runHandshake(client.newHandler(ByteBufAllocator.DEFAULT), new SslHandler(server));
+        } catch (SSLException | DecoderException e) {
+            throw new IllegalArgumentException(
+                    "ssl.keystore.* must hold a certificate with its private key, but a handshake fails: "
+                            + ExceptionUtils.getRootCauseMessage(e));
+        }
     }
 }

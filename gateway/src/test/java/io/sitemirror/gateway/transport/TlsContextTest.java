@@ -8,6 +8,8 @@ import io.sitemirror.gateway.monitoring.Monitor;
 import io.sitemirror.gateway.testing.RawClient;
 import io.sitemirror.gateway.testing.TlsProperties;
 import io.sitemirror.worker.config.HostPort;
+import io.sitemirror.worker.status.Problem;
+import io.sitemirror.worker.status.ProblemRegistry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,6 +35,31 @@ class TlsContextTest {
                         .build());
         assertThat(relayRequest(properties, "none").authBytes()).hasSize(7);
         assertThatThrownBy(() -> relayRequest(properties, "required")).isInstanceOf(IOException.class);
+    }
+
+    @Test
+    void keyOfAnotherCertificateIsRefusedAtTheStartAndAtAReload() throws Exception {
+        Map<String, String> valid = createPemProperties();
+        Map<String, String> mismatched = createPemProperties();
+        mismatched.put("ssl.keystore.key", valid.get("ssl.keystore.key"));
+        TlsContext context = TlsContext.createForListener(valid);
+        ProblemRegistry problems = new ProblemRegistry();
+
+        context.reloadFiles(() -> mismatched, "listener", problems);
+
+        assertThat(problems.getProblems()).extracting(Problem::kind).containsExactly("tls_files_invalid");
+        assertThatThrownBy(() -> TlsContext.createForListener(mismatched)).hasMessageContaining("private key");
+    }
+
+    @Test
+    void listenerWithoutAKeyIsRefused() {
+        assertThatThrownBy(() -> TlsContext.createForListener(Map.of())).hasMessageContaining("private key");
+    }
+
+    private static Map<String, String> createPemProperties() throws Exception {
+        return TlsProperties.toStrings(new TestSslUtils.SslConfigsBuilder(ConnectionMode.SERVER)
+                .usePem(true)
+                .build());
     }
 
     /** The broker and the gateway have the same certificate, which the broker trusts. */

@@ -1,7 +1,6 @@
 package io.sitemirror.worker.link.netty;
 
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.OpenSslContextOption;
@@ -147,29 +146,13 @@ final class TlsCredentials {
 
     /** Connects the credentials to themselves, which finds a wrong key, an unknown issuer, expiry and wrong key usage. */
     private void checkHandshake() throws IOException {
-        EmbeddedChannel client = new EmbeddedChannel(createHandler(true, Lane.CONTROL));
-        EmbeddedChannel server = new EmbeddedChannel(createHandler(false, Lane.CONTROL));
         try {
-            while (!client.outboundMessages().isEmpty()) {
-                transferBytes(client, server);
-                transferBytes(server, client);
-            }
+            InMemoryHandshake.runHandshake(createHandler(true, Lane.CONTROL), createHandler(false, Lane.CONTROL));
         } catch (DecoderException e) {
             throw new IOException(
                     "tls.certificate must be valid now for client and server authentication, be issued by tls.ca and match tls.key: "
                             + describeFailure(e),
                     e);
-        } finally {
-            for (EmbeddedChannel channel : List.of(client, server)) {
-                channel.close();
-                channel.releaseOutbound();
-            }
-        }
-    }
-
-    private static void transferBytes(EmbeddedChannel from, EmbeddedChannel to) {
-        while (!from.outboundMessages().isEmpty()) {
-            to.writeInbound(from.outboundMessages().remove());
         }
     }
 
