@@ -35,6 +35,7 @@ final class ProgressTracker {
      *
      * @param inheritedMs {@link Long#MAX_VALUE} once its own measurement applies
      * @param stableUntilMs like {@code completeUntilMs}, but also before the records that an open transaction held back
+     * @param completeUntilMs {@link Long#MAX_VALUE} if it is unknown
      * @param firstCopy whether a partition may never have been complete, so that its lag says nothing about older records
      */
     private record Ownership(
@@ -127,12 +128,19 @@ final class ProgressTracker {
             if (status.initialImportComplete()) {
                 return continued;
             }
-            if (storedTimes.apply(new ProgressKey(Kind.POSITIONS, status.source(), 0)) == null) {
+            if (storedTimes.apply(new ProgressKey(Kind.POSITIONS, status.source(), 0)) == null
+                    || hasShardWithoutTime(status.source())) {
                 return continued.withValidationAge(SiteStatus.Flow.UNKNOWN_LAG_MS);
             }
             return connected || ageMs <= status.ageMs()
                     ? continued
                     : continued.withValidationAge(ageMs + MAX_UNSTORED_CHECKPOINT_MS);
+        }
+
+        private boolean hasShardWithoutTime(String source) {
+            return ownerships.entrySet().stream()
+                    .anyMatch(entry -> entry.getKey().remoteSite().equals(source)
+                            && entry.getValue().completeUntilMs() == Long.MAX_VALUE);
         }
 
         long continueAge(Kind kind, String remoteSite, long measuredAgeMs, long heldMs, boolean caughtUp) {
@@ -154,7 +162,9 @@ final class ProgressTracker {
                 boolean measured = caughtUp && measuredMs > ownership.takeoverMs();
                 boolean superseded = caughtUp && measuredMs > ownership.takeoverMs() + STATUS_DELAY_MS;
                 long inheritedMs = superseded ? Long.MAX_VALUE : ownership.inheritedMs();
-                long completeUntilMs = Math.min(measuredMs, inheritedMs);
+                // Without an import or a stored time, the takeover would pass for the time of the last checkpoint.
+                boolean timeUnknown = kind == Kind.POSITIONS && !caughtUp && inheritedMs == Long.MAX_VALUE;
+                long completeUntilMs = timeUnknown ? Long.MAX_VALUE : Math.min(measuredMs, inheritedMs);
                 // A new stream cannot tell the age of an open transaction, but what has arrived stays so.
                 long stableUntilMs =
                         Math.min(completeUntilMs, Math.max(ownership.stableUntilMs(), measuredMs - heldMs));

@@ -173,7 +173,8 @@ public final class SiteAggregator {
                         ageKnown
                                 && checkpoints.getCurrent().findAny().isPresent()
                                 && checkpoints.getCurrent().allMatch(CheckpointStatus::initialImportComplete))
-                .withValidationAge(checkpoints.getMax(CheckpointStatus::ageMs));
+                .withValidationAge(
+                        ageKnown ? checkpoints.getMax(CheckpointStatus::ageMs) : SiteStatus.Flow.UNKNOWN_LAG_MS);
     }
 
     private SiteStatus.Peer aggregatePeer(String peerSite) {

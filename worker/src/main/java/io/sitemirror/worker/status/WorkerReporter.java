@@ -76,7 +76,9 @@ public final class WorkerReporter {
                     "If this lasts, check the brokers and `sitemirror check --site`."));
         }
         sample.checkpoints().stream()
-                .filter(source -> source.hasKnownAge() && source.ageMs() > SiteStatus.MAX_CHECKPOINT_AGE_MS)
+                // An unknown age is at least the time for which the worker has waited for the import.
+                .filter(source -> (source.hasKnownAge() ? source.ageMs() : source.computeImportAgeMs())
+                        > SiteStatus.MAX_CHECKPOINT_AGE_MS)
                 .forEach(source -> result.add(new Problem(
                         "checkpoints_stale",
                         source.source(),

@@ -106,6 +106,23 @@ class TakeoverStatusTest {
     }
 
     @Test
+    void ageIsUnknownUntilTheFirstImportIfNoTimeIsStored() {
+        storedTimeMs = Long.MAX_VALUE;
+        assignShards(SELF, SELF);
+        WorkerSample waiting = createSample(List.of())
+                .withCheckpoints(List.of(new CheckpointStatus("north", 0, 0, 0, 0, 18_000, false)));
+
+        for (int startCount = 0; startCount < 2; startCount++) {
+            tracker = new ProgressTracker("harbor", membership, this::getStoredTime);
+            assertThat(tracker.adjustSample(waiting, NOW_MS).checkpoints()).noneMatch(CheckpointStatus::hasKnownAge);
+            storedOverrides.putAll(tracker.getCompleteTimes());
+        }
+        assertThat(tracker.adjustSample(createSample(List.of()), NOW_MS).checkpoints())
+                .extracting(CheckpointStatus::ageMs)
+                .containsExactly(300L);
+    }
+
+    @Test
     void workerWithoutPositionShardsReportsNoAgeOfItsOwn() throws IOException {
         assignShards(OTHER, OTHER);
 
