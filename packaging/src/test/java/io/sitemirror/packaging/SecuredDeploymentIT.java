@@ -104,6 +104,10 @@ class SecuredDeploymentIT extends SecuredSitesTestBase {
         aclSyncConfig.withObjectProperty("replication").put("sync-acls", true);
         north.writeFile("sitemirror.yaml", aclSyncConfig.toPrettyString());
         assertThat(north.runCommand(1, "check")).contains("lacks ALTER on cluster");
+        ObjectNode strictConfig = (ObjectNode) JSON.readTree(configText);
+        strictConfig.remove("accepted-risks");
+        north.writeFile("sitemirror.yaml", strictConfig.toPrettyString());
+        assertThat(north.runCommand(1, "check")).contains("FAILURE flush.messages", "FAILURE Kafka release");
         north.writeFile("sitemirror.yaml", configText);
         assertThat(north.runCommand(0, "check"))
                 .contains(
@@ -193,6 +197,11 @@ class SecuredDeploymentIT extends SecuredSitesTestBase {
     private void writeConfig(SecuredSite... configuredSites) throws Exception {
         JsonNode example = JSON.valueToTree(new Yaml().load(release.readExample("security.md", "yaml")));
         ObjectNode config = JSON.valueToTree(new Yaml().load(release.readExample("configuration.md", "yaml")));
+        config.putArray("accepted-risks")
+                .add("few-replicas")
+                .add("power-loss")
+                .add("compacted-commits")
+                .add("skipped-markers");
         ObjectNode sections = config.putObject("sites");
         for (SecuredSite site : configuredSites) {
             sections.set(site.name, site.createConfigSection((ObjectNode) example.at("/sites/north")));

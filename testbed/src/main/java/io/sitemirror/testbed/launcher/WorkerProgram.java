@@ -7,11 +7,13 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import io.sitemirror.worker.config.BitRate;
+import io.sitemirror.worker.config.Risk;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -105,6 +107,13 @@ record WorkerProgram(TestbedOptions options, PortLayout ports, TestbedDirectory 
             route.put("switch", options.automaticSwitch() ? "automatic" : "manual");
             Optional.ofNullable(options.producerTopics())
                     .ifPresent(pattern -> route.putArray("producer-topics").add(pattern));
+        }
+        // The brokers have no authorizer and do not flush. Another build may not know the setting.
+        if (options.workerBuild() == null) {
+            ArrayNode risks = config.putArray("accepted-risks");
+            EnumSet.complementOf(EnumSet.of(Risk.SHORT_RETENTION)).stream()
+                    .map(Risk::toString)
+                    .forEach(risks::add);
         }
         config.putObject("tls")
                 .put("ca", "tls/ca.pem")

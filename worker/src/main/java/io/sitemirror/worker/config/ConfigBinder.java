@@ -53,7 +53,9 @@ final class ConfigBinder {
                 Duration.class,
                 ConfigBinder::parseDuration,
                 StartPosition.class,
-                StartPosition::parse);
+                StartPosition::parse,
+                Risk.class,
+                Risk::parse);
     }
 
     static String getKey(RecordComponent component) {

@@ -147,7 +147,8 @@ public final class ConfigReloader {
                 next.groups(),
                 next.replication(),
                 next.migration(),
-                next.routes());
+                next.routes(),
+                next.acceptedRisks());
     }
 
     private void reload() {

@@ -51,7 +51,12 @@ public record MirrorConfig(
         MigrationConfig migration,
 
         @Setting(description = "The routes of [gateways](gateway.md) by name.", defaultValue = "{}")
-        Map<String, RouteConfig> routes) {
+        Map<String, RouteConfig> routes,
+
+        @Setting(
+                description = "The [risks of Kafka settings](install.md#kafka-settings) for which `check` only warns.",
+                defaultValue = "[]")
+        List<Risk> acceptedRisks) {
     private static final int MAX_SITES = 32;
 
     public MirrorConfig {

@@ -1,6 +1,7 @@
 package io.sitemirror.worker.preflight;
 
 import io.sitemirror.client.OriginPartition;
+import io.sitemirror.worker.config.Risk;
 import io.sitemirror.worker.kafka.metadata.TopicLister.ListedTopic;
 import io.sitemirror.worker.topic.AclPolicy;
 import io.sitemirror.worker.topic.PrivateTopics;
@@ -48,7 +49,9 @@ final class AccessCheck {
             acls = new HashSet<>(TopicAdmin.getResult(
                     admin.describeAcls(AclBindingFilter.ANY).values()));
         } catch (SecurityDisabledException e) {
-            findings.addWarning(
+            findings.addRisk(
+                    Risk.WRITABLE_COPIES,
+                    topics.config(),
                     WRITERS,
                     "The cluster has no authorizer, so every client can write to copies, and no topic that another site restricts is copied here.",
                     "Configure an authorizer.");

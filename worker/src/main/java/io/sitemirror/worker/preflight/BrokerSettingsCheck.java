@@ -1,5 +1,7 @@
 package io.sitemirror.worker.preflight;
 
+import io.sitemirror.worker.config.MirrorConfig;
+import io.sitemirror.worker.config.Risk;
 import io.sitemirror.worker.kafka.group.GroupRecord;
 import io.sitemirror.worker.topic.admin.BrokerSettings;
 import java.time.Duration;
@@ -38,6 +40,9 @@ final class BrokerSettingsCheck {
     /** About the time in which 50,000 commits per second fill the default segments of 50 partitions. */
     private static final Duration MIN_COMPACTION_LAG = Duration.ofMinutes(15);
 
+    private static final int KAFKA_4_3_METADATA_VERSION = 30;
+    private static final int KAFKA_4_5_METADATA_VERSION = 34;
+
     private BrokerSettingsCheck() {}
 
     static void run(BrokerSettings settings, SiteTopics topics, Findings findings) {
@@ -58,7 +63,7 @@ final class BrokerSettingsCheck {
                         BrokerSettings.TIMEOUTS_FIX));
         Config brokerConfig = settings.configs().get(0);
         Config offsetsConfig = topics.configs().getOrDefault(GroupRecord.TOPIC, new Config(List.of()));
-        checkOffsetsCompaction(brokerConfig, offsetsConfig, findings);
+        checkOffsetsCompaction(brokerConfig, offsetsConfig, topics.config(), findings);
         for (Recommendation recommendation : RECOMMENDATIONS) {
             Long value = findValue(offsetsConfig, recommendation.topicKey(), brokerConfig, recommendation.brokerKey());
             if (value != null && !recommendation.accepted().test(value)) {
@@ -71,7 +76,8 @@ final class BrokerSettingsCheck {
     }
 
     /** Only the active segment and the compaction lag keep a commit until a worker has read it. */
-    static void checkOffsetsCompaction(Config brokerConfig, Config offsetsConfig, Findings findings) {
+    static void checkOffsetsCompaction(
+            Config brokerConfig, Config offsetsConfig, MirrorConfig config, Findings findings) {
         Long lagMs = findValue(
                 offsetsConfig,
                 TopicConfig.MIN_COMPACTION_LAG_MS_CONFIG,
@@ -85,14 +91,29 @@ final class BrokerSettingsCheck {
         }
         boolean readable = !offsetsConfig.entries().isEmpty();
         boolean smallSegments = segmentBytes != null && segmentBytes < DEFAULT_OFFSETS_SEGMENT_BYTES;
-        findings.addResult(
-                smallSegments ? Findings.Severity.FAILURE : Findings.Severity.WARNING,
-                GroupRecord.TOPIC,
-                "Compaction can remove a commit or rewind that no worker has read, as soon as a segment of "
-                        + segmentBytes + " bytes is full.",
-                "Set its min.compaction.lag.ms above the longest time without workers, and to at least "
-                        + MIN_COMPACTION_LAG.toMillis() + "."
-                        + (readable ? "" : " This check sees the setting only with DescribeConfigs on that topic."));
+        String cause = "Compaction can remove a commit or rewind that no worker has read, as soon as a segment of "
+                + segmentBytes + " bytes is full.";
+        String fix = "Set its min.compaction.lag.ms above the longest time without workers, and to at least "
+                + MIN_COMPACTION_LAG.toMillis() + "."
+                + (readable ? "" : " This check sees the setting only with DescribeConfigs on that topic.");
+        if (smallSegments) {
+            findings.addFailure(GroupRecord.TOPIC, cause, fix);
+        } else {
+            findings.addRisk(Risk.COMPACTED_COMMITS, config, GroupRecord.TOPIC, cause, fix);
+        }
+    }
+
+    /** A broker's highest supported {@code metadata.version} shows its minor release, but not its patch release. */
+    static void checkReleases(List<Integer> maxMetadataVersions, MirrorConfig config, Findings findings) {
+        if (maxMetadataVersions.stream()
+                .anyMatch(version -> version >= KAFKA_4_3_METADATA_VERSION && version < KAFKA_4_5_METADATA_VERSION)) {
+            findings.addRisk(
+                    Risk.SKIPPED_MARKERS,
+                    config,
+                    "Kafka release",
+                    "A broker runs Kafka 4.3 or 4.4. Releases 4.3.0 to 4.3.2 and 4.4.0 can lose committed transactions (KAFKA-20734), and brokers do not name their patch release.",
+                    "Run a release without that bug.");
+        }
     }
 
     private static @Nullable Long findValue(

@@ -17,12 +17,14 @@ import io.sitemirror.worker.topic.catalog.CatalogReader;
 import io.sitemirror.worker.topic.catalog.ClusterIdentity;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.clients.admin.DescribeClusterResult;
+import org.apache.kafka.clients.admin.DescribeFeaturesOptions;
 import org.apache.kafka.clients.admin.GroupListing;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
@@ -73,6 +75,7 @@ public final class ClusterCheck {
             BrokerSettings settings = BrokerSettings.readSettings(admin);
             new AccessCheck(admin, topics, findings).run(settings, () -> findPrincipal(admin, clients));
             BrokerSettingsCheck.run(settings, topics, findings);
+            BrokerSettingsCheck.checkReleases(fetchMaxMetadataVersions(admin, brokerIds), config, findings);
             new DurabilityCheck(topics, brokerIds.size(), findings).run();
             boolean current = status != null
                     && status.flows().stream()
@@ -101,6 +104,19 @@ public final class ClusterCheck {
                     "A request to " + bootstrapServers + " failed: " + ExceptionUtils.getRootCauseMessage(e),
                     "Check that the brokers run, and the site's bootstrap.servers, security.protocol and credentials.");
         }
+    }
+
+    private static List<Integer> fetchMaxMetadataVersions(Admin admin, List<Integer> brokerIds) {
+        return brokerIds.stream()
+                .map(id -> admin.describeFeatures(new DescribeFeaturesOptions().nodeId(id))
+                        .featureMetadata())
+                .toList()
+                .stream()
+                .map(features ->
+                        TopicAdmin.getResult(features).supportedFeatures().get("metadata.version"))
+                .filter(Objects::nonNull)
+                .map(range -> (int) range.maxVersion())
+                .toList();
     }
 
     /** Only workers create the catalog, so the site is past its first start. */

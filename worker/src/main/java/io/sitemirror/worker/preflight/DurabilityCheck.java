@@ -1,5 +1,6 @@
 package io.sitemirror.worker.preflight;
 
+import io.sitemirror.worker.config.Risk;
 import io.sitemirror.worker.topic.CopyRetention;
 import io.sitemirror.worker.topic.OriginTopic;
 import java.time.Duration;
@@ -9,6 +10,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.config.TopicConfig;
+import org.jspecify.annotations.Nullable;
 
 /** Checks the topic settings on which P1 and P7 depend. */
 final class DurabilityCheck {
@@ -30,17 +32,20 @@ final class DurabilityCheck {
     void run() {
         checkQuorums();
         checkTopics(
+                Risk.FEW_REPLICAS,
                 "replication factor",
                 topic -> getReplicaCount(topic) < 3,
                 "With fewer than 3 replicas, one broker failure loses saved records or stops writes",
                 "Reassign the partitions to 3 replicas.");
 
         checkTopics(
+                Risk.POWER_LOSS,
                 TopicConfig.FLUSH_MESSAGES_INTERVAL_CONFIG,
                 hasNumber(TopicConfig.FLUSH_MESSAGES_INTERVAL_CONFIG, count -> count > 1),
                 "A power loss of the whole site can lose the last saved records",
                 "Set flush.messages=1 on topics that must survive it.");
         checkTopics(
+                Risk.SHORT_RETENTION,
                 TopicConfig.RETENTION_MS_CONFIG,
                 hasNumber(
                         TopicConfig.RETENTION_MS_CONFIG,
@@ -49,13 +54,14 @@ final class DurabilityCheck {
                         + " hours lets retention delete records before they are copied",
                 "Raise retention.ms above the longest outage plus its recovery time.");
         checkTopics(
+                Risk.SHORT_RETENTION,
                 TopicConfig.DELETE_RETENTION_MS_CONFIG,
                 hasTombstoneRetentionBelow(MIN_RETENTION),
                 "An outage of under " + MIN_RETENTION.toHours()
                         + " hours lets compaction remove tombstones before they are copied",
                 "Raise delete.retention.ms above the longest outage plus its recovery time.");
         checkTopics(
-                Findings.Severity.FAILURE,
+                /* risk= */ null,
                 topics.getOriginTopics(),
                 "missed tombstones",
                 hasTombstoneRetentionBelow(CopyRetention.MIN_TOMBSTONE_RETENTION),
@@ -72,7 +78,7 @@ final class DurabilityCheck {
                         topics.getOriginTopics().stream(), topics.getWrittenTopics().stream())
                 .toList();
         checkTopics(
-                Findings.Severity.FAILURE,
+                /* risk= */ null,
                 checked,
                 TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG,
                 topic -> (brokerCount > 1 && getReplicaCount(topic) == 1)
@@ -82,7 +88,7 @@ final class DurabilityCheck {
                 "A write is acknowledged when only one of several brokers has it",
                 "Use 3 replicas with min.insync.replicas=2, and acks=all in producers.");
         checkTopics(
-                Findings.Severity.FAILURE,
+                /* risk= */ null,
                 checked,
                 "unclean election",
                 topic -> topics.findConfig(topic, TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG)
@@ -113,7 +119,9 @@ final class DurabilityCheck {
         if (flushed) {
             findings.addSuccess(TRANSACTION_LOG, "Has flush.messages=1.");
         } else {
-            findings.addWarning(
+            findings.addRisk(
+                    Risk.POWER_LOSS,
+                    topics.config(),
                     TRANSACTION_LOG,
                     "Without flush.messages=1 on it, a power loss of the whole site during a takeover can leave a shard blocked.",
                     "Set flush.messages=1 on " + TRANSACTION_LOG
@@ -127,12 +135,13 @@ final class DurabilityCheck {
                 .orElse(false);
     }
 
-    private void checkTopics(String check, Predicate<TopicDescription> unsafe, String cause, String fix) {
-        checkTopics(Findings.Severity.WARNING, topics.getOriginTopics(), check, unsafe, cause, fix);
+    private void checkTopics(Risk risk, String check, Predicate<TopicDescription> unsafe, String cause, String fix) {
+        checkTopics(risk, topics.getOriginTopics(), check, unsafe, cause, fix);
     }
 
+    /** {@code risk} is null if the file cannot accept an unsafe value. */
     private void checkTopics(
-            Findings.Severity severity,
+            @Nullable Risk risk,
             List<TopicDescription> checked,
             String check,
             Predicate<TopicDescription> unsafe,
@@ -150,8 +159,13 @@ final class DurabilityCheck {
                             + (readCount < checked.size()
                                     ? " The configs of " + (checked.size() - readCount) + " are unreadable."
                                     : ""));
+            return;
+        }
+        String message = cause + ": " + Findings.summarizeNames(unsafeNames) + ".";
+        if (risk == null) {
+            findings.addFailure(check, message, fix);
         } else {
-            findings.addResult(severity, check, cause + ": " + Findings.summarizeNames(unsafeNames) + ".", fix);
+            findings.addRisk(risk, topics.config(), check, message, fix);
         }
     }
 }

@@ -1,5 +1,7 @@
 package io.sitemirror.worker.preflight;
 
+import io.sitemirror.worker.config.MirrorConfig;
+import io.sitemirror.worker.config.Risk;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -39,6 +41,15 @@ public final class Findings {
 
     public void addFailure(String check, String cause, String fix) {
         findings.add(new Finding(check, Severity.FAILURE, cause, fix));
+    }
+
+    /** Adds a failure, or a warning if {@code config} accepts {@code risk}. */
+    void addRisk(Risk risk, MirrorConfig config, String check, String cause, String fix) {
+        if (config.acceptedRisks().contains(risk)) {
+            addWarning(check, cause, fix);
+        } else {
+            addFailure(check, cause, fix + " To accept the risk, add " + risk + " to accepted-risks.");
+        }
     }
 
     public void addResult(Severity severity, String check, String cause, String fix) {

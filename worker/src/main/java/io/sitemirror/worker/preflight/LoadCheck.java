@@ -1,6 +1,7 @@
 package io.sitemirror.worker.preflight;
 
 import io.sitemirror.worker.config.LinkConfig;
+import io.sitemirror.worker.config.Risk;
 import io.sitemirror.worker.status.SiteStatus;
 import java.time.Duration;
 import java.util.HashMap;
@@ -79,7 +80,9 @@ final class LoadCheck {
                     "Holds " + DurabilityCheck.MIN_RETENTION.toHours()
                             + " hours of the current load on all origin topics.");
         } else {
-            findings.addWarning(
+            findings.addRisk(
+                    Risk.SHORT_RETENTION,
+                    topics.config(),
                     TopicConfig.RETENTION_BYTES_CONFIG,
                     "Holds under " + DurabilityCheck.MIN_RETENTION.toHours() + " hours of the current load: "
                             + Findings.summarizeNames(unsafeNames) + ".",

@@ -19,27 +19,18 @@ import org.yaml.snakeyaml.Yaml;
 
 class ConfigReferenceTest {
     private static final Path REFERENCE = Path.of("docs/configuration.md");
-    private static final Map<Type, String> TYPE_NAMES = Map.of(
-            String.class,
-            "text",
-            int.class,
-            "integer",
-            Boolean.class,
-            "boolean",
-            boolean.class,
-            "boolean",
-            Path.class,
-            "path",
-            HostPort.class,
-            "address",
-            BitRate.class,
-            "rate",
-            Duration.class,
-            "duration",
-            NamePattern.class,
-            "pattern",
-            StartPosition.class,
-            "start");
+    private static final Map<Type, String> TYPE_NAMES = Map.ofEntries(
+            Map.entry(String.class, "text"),
+            Map.entry(int.class, "integer"),
+            Map.entry(Boolean.class, "boolean"),
+            Map.entry(boolean.class, "boolean"),
+            Map.entry(Path.class, "path"),
+            Map.entry(HostPort.class, "address"),
+            Map.entry(BitRate.class, "rate"),
+            Map.entry(Duration.class, "duration"),
+            Map.entry(NamePattern.class, "pattern"),
+            Map.entry(StartPosition.class, "start"),
+            Map.entry(Risk.class, "risk"));
 
     @Test
     void referenceListsEverySetting() throws IOException {

@@ -137,6 +137,7 @@ class ClusterCheckIT {
                   east: *site
                   harbor: *site
                 tls: {enabled: false}
+                accepted-risks: [few-replicas, power-loss, compacted-commits, skipped-markers]
                 """.formatted(kafka.getCluster().bootstrapServers());
         Findings findings = new Findings();
         ClusterCheck.run(TestConfigs.parse(yaml + additionalYaml), "harbor", null, findings);

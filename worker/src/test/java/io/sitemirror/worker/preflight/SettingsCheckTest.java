@@ -2,6 +2,8 @@ package io.sitemirror.worker.preflight;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sitemirror.worker.config.MirrorConfig;
+import io.sitemirror.worker.config.Risk;
 import io.sitemirror.worker.status.Problem;
 import io.sitemirror.worker.status.SiteStatus;
 import io.sitemirror.worker.testing.TestConfigs;
@@ -25,6 +27,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** The checks that need no broker. */
 class SettingsCheckTest {
+    private static final MirrorConfig ACCEPTING_CONFIG =
+            TestConfigs.createThreeSites("accepted-risks: " + List.of(Risk.values()));
+
     private final Findings findings = new Findings();
 
     @ParameterizedTest
@@ -59,8 +64,7 @@ class SettingsCheckTest {
                 createConfig(Map.of("min.insync.replicas", minInSync, "unclean.leader.election.enable", unclean));
 
         new DurabilityCheck(
-                        new SiteTopics(
-                                TestConfigs.createThreeSites(""), "harbor", List.of(topic), Map.of(name, config)),
+                        new SiteTopics(ACCEPTING_CONFIG, "harbor", List.of(topic), Map.of(name, config)),
                         brokerCount,
                         findings)
                 .run();
@@ -77,8 +81,7 @@ class SettingsCheckTest {
         Config config = createConfig(Map.of("cleanup.policy", policy, "delete.retention.ms", retentionMs));
 
         new DurabilityCheck(
-                        new SiteTopics(
-                                TestConfigs.createThreeSites(""), "harbor", List.of(topic), Map.of("orders", config)),
+                        new SiteTopics(ACCEPTING_CONFIG, "harbor", List.of(topic), Map.of("orders", config)),
                         1,
                         findings)
                 .run();
@@ -94,17 +97,61 @@ class SettingsCheckTest {
                 createConfig(Map.of(
                         "producer.id.expiration.ms", producerExpirationMs, "connections.max.idle.ms", idleTimeoutMs))));
 
-        BrokerSettingsCheck.run(settings, createTopics(""), findings);
+        BrokerSettingsCheck.run(settings, createTopics("accepted-risks: [compacted-commits]"), findings);
 
         assertThat(findings.isPassed()).isEqualTo(passed);
     }
 
     @ParameterizedTest
-    @CsvSource({"104857600, 0, WARNING", "4194304, 0, FAILURE", "4194304, 3600000, OK"})
-    void smallOffsetsSegmentsNeedACompactionLag(String segmentBytes, String lagMs, Findings.Severity severity) {
+    @CsvSource({
+        "3, flush.messages, 1, ''",
+        "2, flush.messages, 1, few-replicas",
+        "3, flush.messages, 2, power-loss",
+        "3, retention.ms, 3600000, short-retention",
+        "3, delete.retention.ms, 3600000, short-retention"
+    })
+    void unsafeTopicFailsUntilItsRiskIsAccepted(int replicaCount, String key, String value, String risk) {
+        List<Node> replicas = Collections.nCopies(replicaCount, Node.noNode());
+        List<TopicPartitionInfo> partitions = List.of(new TopicPartitionInfo(0, null, replicas, replicas));
+        List<TopicDescription> topics = List.of(
+                new TopicDescription("orders", false, partitions),
+                new TopicDescription("__transaction_state", true, partitions));
+        Map<String, Config> configs = Map.of(
+                "orders", createConfig(Map.of("cleanup.policy", "compact,delete", key, value)),
+                "__transaction_state", createConfig(Map.of("flush.messages", "1")));
+        Findings accepting = new Findings();
+
+        new DurabilityCheck(new SiteTopics(TestConfigs.createThreeSites(""), "harbor", topics, configs), 3, findings)
+                .run();
+        MirrorConfig config = TestConfigs.createThreeSites("accepted-risks: [" + risk + "]");
+        new DurabilityCheck(new SiteTopics(config, "harbor", topics, configs), 3, accepting).run();
+
+        assertThat(findings.isPassed()).isEqualTo(risk.isEmpty());
+        assertThat(accepting.isPassed()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"29, '', true", "30, '', false", "33, power-loss, false", "33, Skipped_Markers, true", "34, '', true"})
+    void failsIfABrokerMaySkipMarkers(int metadataVersion, String risk, boolean passed) {
+        BrokerSettingsCheck.checkReleases(
+                List.of(29, metadataVersion), TestConfigs.createThreeSites("accepted-risks: [" + risk + "]"), findings);
+
+        assertThat(findings.isPassed()).isEqualTo(passed);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "104857600, 0, false, FAILURE",
+        "104857600, 0, true, WARNING",
+        "4194304, 0, true, FAILURE",
+        "4194304, 3600000, false, OK"
+    })
+    void smallOffsetsSegmentsNeedACompactionLag(
+            String segmentBytes, String lagMs, boolean accepted, Findings.Severity severity) {
         BrokerSettingsCheck.checkOffsetsCompaction(
                 createConfig(Map.of()),
                 createConfig(Map.of("segment.bytes", segmentBytes, "min.compaction.lag.ms", lagMs)),
+                accepted ? ACCEPTING_CONFIG : TestConfigs.createThreeSites(""),
                 findings);
 
         assertThat(findings.getFindings())

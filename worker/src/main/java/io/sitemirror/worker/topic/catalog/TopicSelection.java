@@ -42,7 +42,8 @@ public record TopicSelection(
                 config.groups(),
                 config.replication(),
                 config.migration(),
-                config.routes());
+                config.routes(),
+                config.acceptedRisks());
     }
 
     public int getEncodedSize() {
