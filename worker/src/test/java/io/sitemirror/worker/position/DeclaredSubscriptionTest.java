@@ -257,6 +257,22 @@ class DeclaredSubscriptionTest extends CommitScenario {
         assertThat(moveGroup(READER, topics).state()).isEqualTo(expected);
     }
 
+    @ParameterizedTest
+    @CsvSource({"reader-counts-repartition, STATEFUL_STREAMS", "other-counts-repartition, PARTLY_MIRRORED"})
+    void excludedRepartitionTopicIsPartOfTheApplicationsState(String topic, State lastState) throws Exception {
+        keepOnlyOrigins("north");
+        setExcludedTopics(READER + "-counts-changelog", topic);
+        for (TopicPartition partition : List.of(north.getPartition(ORIGIN), new TopicPartition(topic, 0))) {
+            north.coordinator.commitOffset(
+                    READER, partition, new OffsetAndMetadata(120, Optional.of(0), "AgAAAYvP5WgA"));
+        }
+        mesh.advanceSeconds(15);
+
+        assertThat(checkGate(READER, "orders").groups().get(0).listStates())
+                .startsWith(State.STATEFUL_STREAMS)
+                .endsWith(lastState);
+    }
+
     @Test
     void acceptedStateHidesNoOtherRefusal() throws Exception {
         setExcludedTopics(READER + "-counts-changelog");

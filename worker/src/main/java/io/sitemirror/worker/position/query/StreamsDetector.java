@@ -31,6 +31,10 @@ public record StreamsDetector(NavigableSet<String> internalTopics) {
         return name.endsWith("-changelog") || name.endsWith("-repartition");
     }
 
+    public static boolean isInternalTopicOf(String name, String group) {
+        return isInternalTopic(name) && name.startsWith(group + "-") && mayBelongTo(name, group);
+    }
+
     public boolean isStatefulApplication(String group, Stream<String> commitMetadata) {
         return hasInternalTopics(group) && commitMetadata.anyMatch(COMMIT_METADATA.asMatchPredicate());
     }

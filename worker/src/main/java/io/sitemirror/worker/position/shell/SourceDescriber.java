@@ -5,6 +5,7 @@ import io.sitemirror.client.OriginPartition;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.position.core.Checkpoint;
 import io.sitemirror.worker.position.core.LocalFacts;
+import io.sitemirror.worker.position.query.StreamsDetector;
 import io.sitemirror.worker.position.shell.GroupReading.Row;
 import io.sitemirror.worker.proto.GroupSummary;
 import java.util.Collections;
@@ -145,7 +146,10 @@ final class SourceDescriber {
                 && !reading.isDeclared(topic)
                 && !lastTopics.isEmpty()
                 && !lastTopics.contains(topic);
-        return !dropped && !isUnusedAlias(topic);
+        // The state of a Streams application includes its repartition topics, and is a finding of its own.
+        boolean internal =
+                summary.getStatefulStreams() && StreamsDetector.isInternalTopicOf(topic, reading.group.getName());
+        return !dropped && !internal && !isUnusedAlias(topic);
     }
 
     /** Brokers create the missing topics of a consumer that lists a topic's names at all sites. Nothing writes to those. */
