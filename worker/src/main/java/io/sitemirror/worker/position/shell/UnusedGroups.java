@@ -78,6 +78,8 @@ final class UnusedGroups {
             }
             TrackedGroup group = oldest.getKey();
             if (group.isIncluded() && group.getFacts().generation() != 0) {
+                // The timer removes the positions, which have no checkpoint left, and keeps the facts.
+                table.applyEvent(group, new GroupEvent.TimerExpired(table.clock.getCurrentTimeMillis(), false));
                 sinceNanos.remove(group);
             } else {
                 evictGroup(group);
