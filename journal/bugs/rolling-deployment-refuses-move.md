@@ -1,6 +1,6 @@
 # A rolling deployment that drops a topic blocks a planned move
 
-Fixed after the first hour, and open within it. **Found by** an independent review of 9ab6c174, which had introduced it.
+ **Found by** an independent review of 9ab6c174, which had introduced it.
 
 **Symptom.** A rolling deployment removed an excluded or plainly subscribed topic from a group's subscription. Every later move was `partly mirrored` or `would skip`, and `/ready?group=` answered 503.
 
@@ -10,6 +10,6 @@ Fixed after the first hour, and open within it. **Found by** an independent revi
 
 **Why the rest stays.** A member that is retired and one that is stopped first for the move leave the same records. The first needs exit code 0, and with that the second skips its unread records. Any time limit misjudges one of them, on each side.
 
-**Cost.** A member that stops over an hour before the others is not judged.
+**Since replaced.** The hour is deleted, because it let a move skip the records of a member that stopped earlier. A dropped topic is judged until the group restarts or a declaration omits it.
 
-**Tests.** In `MixedSubscriptionTest`, `topicThatARollingDeploymentDroppedIsJudgedForAnHour` failed before, and `topicThatARecentRollingDeploymentDroppedBlocksNoMove` is expected to fail. The hour was not run on real processes.
+**Tests.** `MixedSubscriptionTest.topicThatARollingDeploymentDroppedIsStillJudged` and `DeclaredSubscriptionTest.declarationOmitsATopicThatARollingDeploymentHasDropped`. Neither history was run on real processes.
