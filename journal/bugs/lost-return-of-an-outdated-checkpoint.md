@@ -10,6 +10,6 @@ Position seed 663 violated `REPORTED_AGE`. It had passed at 267ba922; the commit
 | 47.6 s | `harbor` subscribes, and gets a snapshot without its own checkpoint. |
 | 48.7 s | Only the next commit causes another return. A stopped group would have stayed at 35. |
 
-The importer now remembers a return until the sender's next current checkpoint. A snapshot includes it, and a discarded commit holds the age of its site. The age of one group, which `failover` reads in `GroupQueries.findAgesMs`, is not held yet.
+The importer now remembers a return until the sender's next current checkpoint. A snapshot includes it, and a discarded commit holds the age of its site. The age of its group, which `failover` reads, is held without a time limit; see `DiscardedCommitAgeTest`.
 
 The hold ends after a minute, because it was not shown that every sender answers, for example one that has excluded the group meanwhile. An unlimited hold could keep a whole site's age growing. The cost is too low an age if the return cannot arrive within that minute; no test covers that timeout.

@@ -2,6 +2,9 @@ package io.sitemirror.worker.position;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sitemirror.worker.position.query.FailoverReport;
+import io.sitemirror.worker.position.query.MoveRequest;
+import io.sitemirror.worker.position.query.PositionsClient;
 import io.sitemirror.worker.position.session.ShardId;
 import io.sitemirror.worker.testing.SimulatedLog;
 import io.sitemirror.worker.topic.OriginTopic;
@@ -16,6 +19,33 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Checkpoints that their own site has lost or cannot send. */
 class CheckpointRelayTest extends PositionScenario {
+    /** Only East has North's rewind when Harbor's link returns, and the gate is polled throughout. */
+    @Test
+    void gateWaitsForTheRelayOfADarkSitesLastCheckpoint() throws Exception {
+        mesh.isolateSite(harbor);
+        mesh.advanceSeconds(10);
+        commitAndWait(north, 20);
+        mesh.isolateSite(north);
+        mesh.advanceSeconds(15);
+
+        mesh.restoreAll();
+        mesh.isolateSite(north);
+        PositionsClient client = new SimulatedCommands(mesh, report -> {}).createClient(harbor);
+        MoveRequest request = SimulatedCommands.createRequest(MoveRequest.Mode.START_GATE, GROUP, null);
+        FailoverReport report = client.planFailover(request);
+        for (int count = 0; count < 30 && !isAdmittedBehindNorth(report, request); count++) {
+            report = client.planFailover(request);
+        }
+
+        assertThat(isAdmittedBehindNorth(report, request)).isTrue();
+        assertThat(harbor.fetchPosition(GROUP, ORIGIN)).isEqualTo(20);
+    }
+
+    private static boolean isAdmittedBehindNorth(FailoverReport report, MoveRequest request) {
+        return report.unreachableSites().equals(List.of("north"))
+                && report.listReadinessFailures(request.acceptedStates()).isEmpty();
+    }
+
     @Test
     void rebuiltSiteRegainsThePositionOfAnIdleGroup() {
         rebuildNorth();

@@ -225,6 +225,9 @@ final class MoveAssessor {
                 isLookupPending()
                         || hasRemote(remote -> remote.getLookupPending()
                                 || !(sites.isTranslated(remote, local) || sites.isAssumedLost(remote.getSite())))
+                        || others.stream()
+                                .anyMatch(other ->
+                                        !sites.isRelayed(other, local) && !sites.isAssumedLost(other.getSite()))
                         || !darkSources.containsAll(sites.listUnreachableSources()),
                 Cause.CHECKPOINT_PENDING);
         addFinding(

@@ -141,6 +141,13 @@ final class MoveSites {
                 < Math.min(elapsedMs, remote.getUnchangedMs() - queryMs);
     }
 
+    /** Returns whether the target has the checkpoints that {@code remote} holds of the sources which do not answer. */
+    boolean isRelayed(GroupSummary remote, GroupSummary local) {
+        return listUnreachableSources().isEmpty()
+                || !remote.hasRelayingMs()
+                || local.getAgeMsOrDefault(remote.getSite(), Long.MAX_VALUE) < remote.getRelayingMs() - queryMs;
+    }
+
     /** Returns whether every source confirms that {@code group} has not run in a copy of the target's topics. */
     boolean hasStayedAtTarget(String group) {
         return sources.stream().allMatch(site -> {

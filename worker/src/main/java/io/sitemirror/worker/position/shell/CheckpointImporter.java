@@ -148,6 +148,12 @@ final class CheckpointImporter {
         return getPendingReturns(site).containsKey(position);
     }
 
+    /** Returns a time before the commit in {@code position} that {@code site} must send again after a return, or the maximum. */
+    long getDiscardedNanos(String site, TrackedPosition position) {
+        PendingReturn pending = getPendingReturns(site).get(position);
+        return pending == null ? Long.MAX_VALUE : pending.discardedSinceNanos();
+    }
+
     /** Returns a time before the oldest commit that {@code site} must send again after a return, or the maximum. */
     long getOldestDiscardedNanos(String site) {
         long nowNanos = table.clock.getNanoTime();

@@ -13,6 +13,7 @@ import io.sitemirror.worker.proto.PositionsResponse;
 import io.sitemirror.worker.status.Incident;
 import io.sitemirror.worker.status.IncidentLedger;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +26,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Answers the queries of commands and of the refill gate for one running shard. */
-record GroupQueries(GroupTable table, PositionSummary summary, PartitionView view, ShardEngine.Context context) {
+record GroupQueries(
+        GroupTable table,
+        PositionSummary summary,
+        PartitionView view,
+        CheckpointImporter importer,
+        Collection<TableExport> exports,
+        ShardEngine.Context context) {
     private static final Logger LOG = LoggerFactory.getLogger(GroupQueries.class);
 
     /** Exceeds the delay of a lookup. The end of a held copy does not change. */
@@ -40,7 +47,7 @@ record GroupQueries(GroupTable table, PositionSummary summary, PartitionView vie
         List<TrackedGroup> groups = request.hasGroup()
                 ? Stream.ofNullable(table.groups.get(request.getGroup())).toList()
                 : table.groups.values().stream()
-                        .filter(group -> group.hasTransactions || !request.getTransactionalOnly())
+                        .filter(group -> group.hasTransactions || group.writesOutput || !request.getTransactionalOnly())
                         .filter(group -> query.selector().test(group.getName()))
                         .toList();
         if (local && response.getRequiredPageCountsCount() > 0) {
@@ -135,6 +142,12 @@ record GroupQueries(GroupTable table, PositionSummary summary, PartitionView vie
         boolean local = query.peerSite().equals(table.getScope().site());
         if (local) {
             describePassedRecords(reading);
+        } else {
+            reading.summary.setRelayingMs(exports.stream()
+                    .filter(export -> export.sendsGroup(query.peerSite(), group.getName()))
+                    .mapToLong(TableExport::getRelayingMs)
+                    .findFirst()
+                    .orElse(0));
         }
         return local
                 ? new TargetDescriber(reading, summary.inexactCommits, queryStartNanos)
@@ -175,7 +188,9 @@ record GroupQueries(GroupTable table, PositionSummary summary, PartitionView vie
             if (shardNanos != null) {
                 Map<TrackedPosition, Long> pendingNanos = summary.getFigures(site).pendingSinceNanos;
                 long translatedNanos = group.listTracked().stream()
-                        .map(position -> pendingNanos.getOrDefault(position, Long.MAX_VALUE))
+                        .map(position -> Math.min(
+                                pendingNanos.getOrDefault(position, Long.MAX_VALUE),
+                                importer.getDiscardedNanos(site, position)))
                         .reduce(shardNanos, Math::min);
                 agesMs.put(site, TimeUnit.NANOSECONDS.toMillis(table.clock.getNanoTime() - translatedNanos));
             }

@@ -37,6 +37,8 @@ import io.sitemirror.worker.topic.TopicCatalog;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -109,6 +111,10 @@ public final class ShardEngine implements ShardReader.Target, StoredState, Excha
 
     private final ExportBatcher<TrackedPosition> exportBatcher =
             new ExportBatcher<>(position -> position.group.convertingCount > 0);
+
+    /** The newest first. */
+    private final Deque<TableExport> exports = new ArrayDeque<>();
+
     private final Context context;
     private final OffsetTranslator offsets;
     private final PositionSummary summary;
@@ -231,7 +237,9 @@ public final class ShardEngine implements ShardReader.Target, StoredState, Excha
 
     @Override
     public ShardExport createExport(ExportTarget target) {
-        return new TableExport(table, importer, reachability, offsets, target);
+        TableExport export = new TableExport(table, importer, reachability, offsets, target);
+        exports.addFirst(export);
+        return export;
     }
 
     @Override
@@ -335,6 +343,7 @@ public final class ShardEngine implements ShardReader.Target, StoredState, Excha
     /** Removes and returns the positions whose changes are due for export. */
     public List<? extends ShardPosition> takePositionsToExport() {
         importer.publishChanges();
+        exports.removeIf(TableExport::isAbandoned);
         return exportBatcher.takeDuePositions(table.positionsToExport.drain(), table.clock.getNanoTime());
     }
 
@@ -441,7 +450,7 @@ public final class ShardEngine implements ShardReader.Target, StoredState, Excha
         query.request().getResolveGroupsList().stream()
                 .filter(query.selector())
                 .forEach(group -> commands.moveGroup(group, /* resolvesConflicts= */ true));
-        new GroupQueries(table, summary, view, context).describeGroups(query, response);
+        new GroupQueries(table, summary, view, importer, exports, context).describeGroups(query, response);
     }
 
     /** Returns the partition and committed offset of each position of {@code group} in a copy. */
@@ -459,7 +468,7 @@ public final class ShardEngine implements ShardReader.Target, StoredState, Excha
 
     /** Adds the groups for which a refilled copy must wait, and the shard unless it lacks one of {@code copies}. */
     public void describeRefills(Map<String, String> copies, PositionsResponse.Builder response) {
-        new GroupQueries(table, summary, view, context).describeRefills(copies, response);
+        new GroupQueries(table, summary, view, importer, exports, context).describeRefills(copies, response);
     }
 
     /** Returns where the consumers of a group of this shard must start, or why that is not known yet. */

@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -36,6 +37,8 @@ import org.jspecify.annotations.Nullable;
  * sites. It adds the target's own if that may have lost them, and a third site's while the target lacks some site's updates.
  */
 final class TableExport implements ShardExport {
+    private static final long ABANDON_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(1);
+
     private final Set<TrackedPosition> queue = new LinkedHashSet<>();
 
     /** The positions in which the target has sent an outdated checkpoint. */
@@ -47,6 +50,8 @@ final class TableExport implements ShardExport {
     private final OffsetTranslator offsets;
     private final ExportTarget target;
     private boolean relaying;
+    private long relayStartNanos;
+    private long tickNanos;
 
     TableExport(
             GroupTable table,
@@ -59,12 +64,29 @@ final class TableExport implements ShardExport {
         this.reachability = reachability;
         this.offsets = offsets;
         this.target = target;
+        tickNanos = table.clock.getNanoTime();
+    }
+
+    /** Returns whether this export's connection has ended, so that it gets no more changes. */
+    boolean isAbandoned() {
+        return table.clock.getNanoTime() - tickNanos > ABANDON_TIMEOUT_NANOS;
+    }
+
+    boolean sendsGroup(String site, String group) {
+        return target.getSite().equals(site) && target.includesGroup(group);
+    }
+
+    /** Returns the time since the other sites' checkpoints were queued, or 0. Every later complete update includes them. */
+    long getRelayingMs() {
+        return relaying ? TimeUnit.NANOSECONDS.toMillis(table.clock.getNanoTime() - relayStartNanos) : 0;
     }
 
     @Override
     public void queueChanges(List<? extends ShardPosition> positions) {
         reachability.recordPeerAge(target.getSite(), target.getMaxSilenceMs(), target.isRelayDue());
+        tickNanos = table.clock.getNanoTime();
         if (!relaying && target.isRelayDue()) {
+            relayStartNanos = tickNanos;
             queueSnapshot(target::includesGroup);
         }
         relaying = target.isRelayDue();

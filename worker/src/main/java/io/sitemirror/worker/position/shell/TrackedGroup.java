@@ -65,6 +65,9 @@ final class TrackedGroup extends Group {
     /** Whether any position has had a transactional checkpoint that was imported or loaded. It spares queries a scan. */
     boolean hasTransactions;
 
+    /** Whether the group is declared to write output outside transactions. */
+    boolean writesOutput;
+
     /** When a local checkpoint last changed, or the group was loaded. */
     long exportNanos;
 

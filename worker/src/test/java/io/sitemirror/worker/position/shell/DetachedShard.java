@@ -36,6 +36,7 @@ public final class DetachedShard {
     private final ShardEngine.Factory factory;
     final ProblemRegistry problems = new ProblemRegistry();
 
+    final ImportProgress progress = new ImportProgress();
     private final Scheduler clock;
     private final ShardSession session;
 
@@ -50,7 +51,7 @@ public final class DetachedShard {
         session = new ShardSession(context, new ShardId(0, 1), 1, failure -> {
             throw failure;
         });
-        ImportProgress progress = new ImportProgress();
+
         progress.setReceived(
                 scope.configuredSites().stream().collect(Collectors.toMap(site -> site, site -> clock.getNanoTime())));
         engine = factory.createEngine(new ShardEngine.Context(session, null, progress, clock.getNanoTime()), scope);
