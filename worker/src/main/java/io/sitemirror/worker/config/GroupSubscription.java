@@ -14,4 +14,10 @@ public record GroupSubscription(
                 description =
                         "Whether the groups are Kafka Streams applications without state, whatever topic names suggest.",
                 defaultValue = "false")
-        boolean stateless) {}
+        boolean stateless,
+
+        @Setting(
+                description =
+                        "Whether the groups write output before they commit, without transactions. They then move like transactional jobs.",
+                defaultValue = "false")
+        boolean writesOutput) {}

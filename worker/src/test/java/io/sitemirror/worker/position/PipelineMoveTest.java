@@ -71,6 +71,24 @@ class PipelineMoveTest extends CommitScenario {
     }
 
     @Test
+    void declaredJobWithoutTransactionsIsRewoundToo() throws Exception {
+        configureGroups("subscriptions: [{pattern: invoicer, topics: orders, writes-output: true}]");
+        for (int step = 0; step < 60; step++) {
+            if (step == 50) {
+                stopCopying();
+            }
+            harbor.commitPosition(JOB, ORIGIN, ++position);
+            mesh.advanceSeconds(1);
+        }
+        stopHarbor();
+
+        assertThat(countStrandedGroups()).isEqualTo(Map.of("north", 0, "harbor", 1));
+        assertThat(moveJob(Mode.MOVE)).isEqualTo(State.OUTPUT_STRANDED);
+        assertThat(moveJob(Mode.CONSISTENT_MOVE)).isEqualTo(State.SOURCE_UNREACHABLE);
+        assertThat(east.fetchPosition(JOB, ORIGIN)).isBetween(30L, 49L);
+    }
+
+    @Test
     void positionBeforeACutOutlastsTheBacklogAfterIt() {
         runJob(100);
         mesh.advanceSeconds(5);

@@ -23,7 +23,7 @@ public record Verdict(List<Finding> findings) {
                 State.COPY_BEHIND, "The target does not have %s. Wait, and check the flow with 'sitemirror status'."),
         OUTPUT_IN_TRANSIT(
                 State.COPY_BEHIND,
-                "The target may lack what its transactions have written at %s. Wait until 'sitemirror status' shows no lag from there."),
+                "The target may lack what it has written at %s. Wait until 'sitemirror status' shows no lag from there."),
         CHECKPOINT_PENDING(State.CHECKPOINT_PENDING, "Its last commits are not yet known to be translated. Wait."),
         NOT_DESCRIBED(
                 State.CHECKPOINT_PENDING,
@@ -77,7 +77,7 @@ public record Verdict(List<Finding> findings) {
                 "The target's copy of %s has passed records that another site may hold; 'sitemirror status' names it. Let the group read them there. To give them up, run 'sitemirror acknowledge' here."),
         OUTPUT_STRANDED(
                 State.OUTPUT_STRANDED,
-                "The target may lack what its transactions have written at %s, and it would not process those inputs again. Run 'sitemirror failover --consistent'."),
+                "The target may lack what it has written at %s, and it would not process those inputs again. Run 'sitemirror failover --consistent'."),
         SUBSCRIPTION_UNKNOWN(
                 State.SUBSCRIPTION_UNKNOWN,
                 "Brokers cannot confirm what it would read of %1$s. If it reads these topics from every site, add --topics '%2$s' to 'sitemirror failover', or topics=%3$s to the start gate, or list it in groups.subscriptions."),

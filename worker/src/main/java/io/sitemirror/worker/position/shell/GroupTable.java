@@ -1,5 +1,6 @@
 package io.sitemirror.worker.position.shell;
 
+import io.sitemirror.worker.config.GroupSubscription;
 import io.sitemirror.worker.kafka.PartitionMaps;
 import io.sitemirror.worker.position.core.FastPath;
 import io.sitemirror.worker.position.core.Group;
@@ -159,6 +160,7 @@ final class GroupTable implements GroupListener {
     }
 
     void updateSettings(TrackedGroup group) {
+        group.writesOutput = writesOutput(group.getName());
         group.listTracked().forEach(position -> position.prepared = false);
         applyEvent(
                 group,
@@ -169,7 +171,9 @@ final class GroupTable implements GroupListener {
     TrackedGroup getOrCreateGroup(String name) {
         return groups.computeIfAbsent(name, unused -> {
             heap.addUsage(1, 0);
-            return new TrackedGroup(this, name, createSettings(name, false), clock);
+            TrackedGroup group = new TrackedGroup(this, name, createSettings(name, false), clock);
+            group.writesOutput = writesOutput(name);
+            return group;
         });
     }
 
@@ -362,6 +366,13 @@ final class GroupTable implements GroupListener {
             groupsToSeed.add(group);
         }
         group.exceededSizeLimit = description;
+    }
+
+    private boolean writesOutput(String name) {
+        return scope.groups()
+                .findSubscription(name)
+                .filter(GroupSubscription::writesOutput)
+                .isPresent();
     }
 
     private GroupSettings createSettings(String name, boolean excluded) {

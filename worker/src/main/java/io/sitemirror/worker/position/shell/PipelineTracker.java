@@ -11,27 +11,27 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps the {@link PipelineHistory} of each position whose current checkpoint is another site's transactional commit. */
+/** Keeps the {@link PipelineHistory} of each position whose current checkpoint is another site's commit of a job with output. */
 final class PipelineTracker {
     private PipelineTracker() {}
 
     /** Records that {@code received} has changed {@code tracked}. It is known to be current after an {@code advance}. */
     static void recordArrival(TrackedPosition tracked, Checkpoint received, boolean advance) {
         tracked.group.hasTransactions |= received.transactionTimeMs() != 0;
-        if (received.transactionTimeMs() != 0 && (advance || received.equals(findCurrentTransaction(tracked)))) {
+        if (followsOutput(tracked, received) && (advance || received.equals(findCurrentTransaction(tracked)))) {
             PipelineHistory history = getHistory(tracked);
             history.addSample(received.progress(), tracked.group.owner.clock.getCurrentTimeMillis());
             tracked.pipelineHistory = history;
         }
     }
 
-    /** Returns the furthest current checkpoint if another site has committed it in a transaction, otherwise null. */
+    /** Returns the furthest current checkpoint if another site has committed it after output, otherwise null. */
     static @Nullable Checkpoint findCurrentTransaction(TrackedPosition tracked) {
         return findCurrentTransaction(tracked, tracked.readPosition());
     }
 
     static @Nullable Checkpoint findCurrentTransaction(TrackedPosition tracked, Position position) {
-        if (position.checkpoints.stream().allMatch(checkpoint -> checkpoint.transactionTimeMs() == 0)) {
+        if (position.checkpoints.stream().noneMatch(checkpoint -> followsOutput(tracked, checkpoint))) {
             return null;
         }
         String site = tracked.group.getSettings().site();
@@ -40,7 +40,7 @@ final class PipelineTracker {
                 .max(Comparator.<Checkpoint>comparingLong(
                                 checkpoint -> checkpoint.progress().position().offset())
                         .thenComparing(checkpoint -> checkpoint.getSite().equals(site)))
-                .filter(checkpoint -> checkpoint.transactionTimeMs() != 0
+                .filter(checkpoint -> followsOutput(tracked, checkpoint)
                         && !checkpoint.getSite().equals(site))
                 .orElse(null);
     }
@@ -71,6 +71,11 @@ final class PipelineTracker {
                                 endMs,
                                 table.clock.getCurrentTimeMillis()));
         return true;
+    }
+
+    private static boolean followsOutput(TrackedPosition tracked, Checkpoint checkpoint) {
+        return checkpoint.transactionTimeMs() != 0
+                || (tracked.group.writesOutput && !checkpoint.version().seed());
     }
 
     private static PipelineHistory getHistory(TrackedPosition tracked) {
