@@ -7,6 +7,7 @@ import io.sitemirror.client.OriginHeader;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.history.HistoryEntry;
 import io.sitemirror.worker.history.OriginHistory;
+import io.sitemirror.worker.offsetsync.store.SyncTopic;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -23,6 +24,7 @@ class RebuiltMapTest extends SyncScenario {
         copyRecords(DIVERGENCE_OFFSET, DIVERGENCE_OFFSET + 30);
         recorder.recordStart(createPosition(DIVERGENCE_OFFSET));
         copyEpoch(replacementEpoch, DIVERGENCE_OFFSET, replacementCount);
+        sink.histories.start();
         sink.recorder.storeHistory(
                 COPY,
                 OriginHistory.EMPTY
@@ -30,7 +32,12 @@ class RebuiltMapTest extends SyncScenario {
                         .startEpoch(2, origin.getTopicId(), replacementEpoch, DIVERGENCE_OFFSET, 1));
         site.advanceSeconds(1);
 
-        loseSyncs();
+        site.workers.forEach(worker -> worker.process.kill());
+        site.cluster.createTopic(SyncTopic.GAPS.topic(), 1);
+        site.cluster.createTopic(SyncTopic.NAME, SyncTopic.PARTITION_COUNT);
+        sink = site.startWorker();
+        sink.histories.start();
+        sink.takeOver(opened -> recorder = opened);
         site.advanceSeconds(5);
 
         OriginPosition position =

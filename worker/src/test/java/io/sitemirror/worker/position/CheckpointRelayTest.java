@@ -3,12 +3,14 @@ package io.sitemirror.worker.position;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.worker.position.query.FailoverReport;
+import io.sitemirror.worker.position.query.FailoverRun;
 import io.sitemirror.worker.position.query.MoveRequest;
-import io.sitemirror.worker.position.query.PositionsClient;
 import io.sitemirror.worker.position.session.ShardId;
+import io.sitemirror.worker.proto.PositionsResponse;
 import io.sitemirror.worker.testing.SimulatedLog;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -21,7 +23,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class CheckpointRelayTest extends PositionScenario {
     /** Only East has North's rewind when Harbor's link returns, and the gate is polled throughout. */
     @Test
-    void gateWaitsForTheRelayOfADarkSitesLastCheckpoint() throws Exception {
+    void gateWaitsForTheRelayOfADarkSitesLastCheckpoint() {
         mesh.isolateSite(harbor);
         mesh.advanceSeconds(10);
         commitAndWait(north, 20);
@@ -30,20 +32,23 @@ class CheckpointRelayTest extends PositionScenario {
 
         mesh.restoreAll();
         mesh.isolateSite(north);
-        PositionsClient client = new SimulatedCommands(mesh, report -> {}).createClient(harbor);
+        SimulatedCommands commands = new SimulatedCommands(mesh, report -> {});
         MoveRequest request = SimulatedCommands.createRequest(MoveRequest.Mode.START_GATE, GROUP, null);
-        FailoverReport report = client.planFailover(request);
-        for (int count = 0; count < 30 && !isAdmittedBehindNorth(report, request); count++) {
-            report = client.planFailover(request);
+        boolean admitted = false;
+        for (int count = 0; count < 100 && !admitted; count++) {
+            mesh.simulation.advanceTime(Duration.ofMillis(100));
+            FailoverRun run = new FailoverRun(harbor.name, request);
+            // As after a refused connection, the query does not wait for North.
+            PositionsResponse response = commands.sendRequest(
+                    harbor,
+                    run.createRequest().toBuilder().addOmittedSites(north.name).build());
+            FailoverReport report = run.applyResponse(response, 100, Long.MAX_VALUE);
+            admitted = report.unreachableSites().equals(List.of(north.name))
+                    && report.listReadinessFailures(request.acceptedStates()).isEmpty();
         }
 
-        assertThat(isAdmittedBehindNorth(report, request)).isTrue();
+        assertThat(admitted).isTrue();
         assertThat(harbor.fetchPosition(GROUP, ORIGIN)).isEqualTo(20);
-    }
-
-    private static boolean isAdmittedBehindNorth(FailoverReport report, MoveRequest request) {
-        return report.unreachableSites().equals(List.of("north"))
-                && report.listReadinessFailures(request.acceptedStates()).isEmpty();
     }
 
     @Test
