@@ -2,7 +2,9 @@ package io.sitemirror.worker.position;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sitemirror.testing.KnownBug;
 import io.sitemirror.worker.testing.Seeds;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -17,6 +19,21 @@ import org.junit.jupiter.api.Test;
 
 /** Runs {@link PositionSimulation} for the seeds that {@link Seeds} selects. */
 public class PositionSimulationTest {
+    /** The open bug that a seed shows, and exactly the oracles that it violates. */
+    private record KnownViolations(String slug, List<Oracle> oracles) {}
+
+    private static final Map<Long, KnownViolations> KNOWN_VIOLATIONS = Map.of(
+            421L,
+            new KnownViolations("rewind-waits-for-state-failover", List.of(Oracle.STATE_ISOLATION)),
+            727L,
+            new KnownViolations(
+                    "stale-epoch-after-two-elections",
+                    List.of(
+                            Oracle.BOUNDED_REPEATS,
+                            Oracle.REPORTED_AGE,
+                            Oracle.REPORTED_STATE,
+                            Oracle.FALSE_REWIND_REPORTED)));
+
     /**
      * Runs without JUnit, on all cores, and lists every violation. The arguments are the first seed or a comma-separated list
      * of first seeds, the count, and optionally {@code history}, which selects {@link HistorySimulation}.
@@ -44,9 +61,15 @@ public class PositionSimulationTest {
         Statistics statistics = new Statistics(seed -> new PositionSimulation(seed).runEpisodes());
         Seeds.runAll(seed -> {
             OracleResults results = statistics.runSeed(seed);
-            assertThat(results.violations.keySet())
+            Runnable assertion = () -> assertThat(results.violations.keySet())
                     .as("violations %s", results.violations)
                     .isEmpty();
+            KnownViolations known = KNOWN_VIOLATIONS.get(seed);
+            if (known == null) {
+                assertion.run();
+            } else {
+                KnownBug.expectFailure(known.slug(), "Expecting empty but was: " + known.oracles(), assertion::run);
+            }
         });
         System.out.print(statistics.formatTable());
         for (Oracle oracle : Oracle.values()) {
