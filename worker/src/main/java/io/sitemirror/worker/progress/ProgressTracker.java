@@ -82,7 +82,7 @@ final class ProgressTracker {
     synchronized Map<ProgressKey, Long> getCompleteTimes() {
         Map<ProgressKey, Long> times = new HashMap<>();
         ownerships.forEach((key, ownership) -> {
-            times.put(key, ownership.stableUntilMs());
+            times.put(key, ownership.completeUntilMs() == Long.MAX_VALUE ? Long.MAX_VALUE : ownership.stableUntilMs());
             if (ownership.firstCopy() || hasStoredFirstCopy(key)) {
                 times.put(key.toFirstCopyKey(), ownership.firstCopy() ? ownership.completeUntilMs() : Long.MAX_VALUE);
             }
