@@ -15,6 +15,7 @@ import java.net.ProtocolException;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
 
 /** Converts a {@link CopyRequest} to and from its Protobuf message. */
 public final class CopyCodec {
@@ -55,12 +56,15 @@ public final class CopyCodec {
         return options.build();
     }
 
-    public static FeedEvent.CopyEnd encodeEnd(CopyListener.End end) {
-        return FeedEvent.CopyEnd.newBuilder()
+    public static FeedEvent.CopyEnd encodeEnd(CopyListener.End end, @Nullable OriginPosition adoptedEnd) {
+        FeedEvent.CopyEnd.Builder message = FeedEvent.CopyEnd.newBuilder()
                 .setHasUnservedRecords(end == CopyListener.End.UNSERVED_RECORDS)
                 .setHasNextRecords(end == CopyListener.End.NEXT_RECORDS)
-                .setUnreachable(end == CopyListener.End.UNREACHABLE)
-                .build();
+                .setUnreachable(end == CopyListener.End.UNREACHABLE);
+        if (adoptedEnd != null) {
+            message.setAdoptedEnd(encodePoint(adoptedEnd));
+        }
+        return message.build();
     }
 
     static CopyListener.End decodeEnd(FeedEvent.CopyEnd message) {

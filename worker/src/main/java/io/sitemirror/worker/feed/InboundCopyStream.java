@@ -11,6 +11,7 @@ import io.sitemirror.worker.runtime.Scheduler;
 import java.net.ProtocolException;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A subscription to a peer's copy. Once the peer has accepted it, it ends with its connection. */
 final class InboundCopyStream extends InboundStream implements CopySubscription {
@@ -19,6 +20,7 @@ final class InboundCopyStream extends InboundStream implements CopySubscription 
     private final CopyListener listener;
     private final Scheduler scheduler;
     private long disconnectedSinceNanos;
+    private @Nullable OriginPosition adoptedEnd;
     private int stallCount;
     private boolean found;
     private boolean ended;
@@ -53,6 +55,11 @@ final class InboundCopyStream extends InboundStream implements CopySubscription 
         return Math.max(
                 stallCount * FeedProtocol.STALL_INTERVAL_NANOS,
                 isConnected() ? 0 : scheduler.getNanoTime() - disconnectedSinceNanos);
+    }
+
+    @Override
+    public @Nullable OriginPosition getAdoptedEnd() {
+        return adoptedEnd;
     }
 
     @Override
@@ -139,6 +146,10 @@ final class InboundCopyStream extends InboundStream implements CopySubscription 
                     CopyCodec.decodeHistory(event.getCopyHistory().getHistory()),
                     event.getCopyHistory().getSegmentHistoryId());
         } else if (event.hasCopyEnd()) {
+            if (event.getCopyEnd().hasAdoptedEnd()) {
+                adoptedEnd = CopyCodec.decodePoint(event.getCopyEnd().getAdoptedEnd())
+                        .toOriginPosition();
+            }
             endStream(CopyCodec.decodeEnd(event.getCopyEnd()));
         } else {
             throw new ProtocolException("Event " + event.getKindCase() + " is invalid for the copy of " + getPartition()

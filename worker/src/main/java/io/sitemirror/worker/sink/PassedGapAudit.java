@@ -46,6 +46,7 @@ final class PassedGapAudit implements PeerSearch.Listener {
     private final Supplier<SearchScope> scopes;
     private final Supplier<@Nullable CopyRequest> requests;
     private final Consumer<Runnable> guard;
+    private final PeerAdoptionCheck adoptions;
     private @Nullable PeerSearch search;
     private @Nullable CopyLookup lookup;
 
@@ -75,7 +76,14 @@ final class PassedGapAudit implements PeerSearch.Listener {
         this.scopes = scopes;
         this.requests = requests;
         this.guard = guard;
+        adoptions = new PeerAdoptionCheck(problems);
         nextRoundNanos = context.scheduler().getNanoTime();
+    }
+
+    /** See {@link PeerAdoptionCheck#getHolder}. */
+    @Nullable
+    String getAdoptedRecordHolder() {
+        return adoptions.getHolder();
     }
 
     /** The audit starts once the copy is current again. */
@@ -93,6 +101,13 @@ final class PassedGapAudit implements PeerSearch.Listener {
      */
     boolean runMaintenance(long nowNanos, boolean waits) {
         waitsForPeer = waits;
+        if (adoptions.getHolder() != null) {
+            adoptions.checkCopy(
+                    getMap(),
+                    settings.get(),
+                    queue.getOrigin().partition(),
+                    isOriginGone() && !waits && queue.isEmpty());
+        }
         if (search != null && !search.advance()) {
             onFinished();
         }
@@ -149,6 +164,11 @@ final class PassedGapAudit implements PeerSearch.Listener {
     @Override
     public void onNoRecords(PeerSearch.Query query, CopyListener.End end) {
         undecided |= end != CopyListener.End.COMPLETE && end != CopyListener.End.UNSUPPORTED;
+    }
+
+    @Override
+    public void onAdoptedRecords(String peer, OriginPosition adoptedEnd) {
+        adoptions.addAnswer(peer, adoptedEnd);
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.sitemirror.worker.sink;
 import static java.util.Objects.requireNonNull;
 
 import io.sitemirror.client.OriginPartition;
+import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.feed.CopyListener;
 import io.sitemirror.worker.feed.CopyRequest;
 import io.sitemirror.worker.feed.CopyStart;
@@ -27,6 +28,9 @@ final class PeerSearch {
         CopyListener onFound(Query query, CopySubscription subscription, CopyStart start);
 
         void onNoRecords(Query query, CopyListener.End end);
+
+        /** Precedes the last event of a peer that retains adopted records. */
+        void onAdoptedRecords(String peer, OriginPosition adoptedEnd);
 
         /** The search is over. {@code peer} has records, and has sent none. */
         void onHolder(String peer);
@@ -146,6 +150,10 @@ final class PeerSearch {
         @Override
         public void onEnd(End end) {
             guard.accept(() -> {
+                OriginPosition adoptedEnd = subscription.getAdoptedEnd();
+                if (adoptedEnd != null) {
+                    listener.onAdoptedRecords(query.peer(), adoptedEnd);
+                }
                 if (receiver != null) {
                     receiver.onEnd(end);
                     return;

@@ -153,7 +153,10 @@ final class UpstreamSelector implements PeerSearch.Listener {
         }
         // The end of a stream does not mean that its records are appended. A followed peer's always wait for a moment.
         boolean appending = queue.isServedByPeer() && !queue.isEmpty() && (!following || (heldGap != null && !relayed));
-        return longerCopySite == null && appending ? streamPeer : longerCopySite;
+        if (longerCopySite != null || appending) {
+            return longerCopySite == null ? streamPeer : longerCopySite;
+        }
+        return context.peers().isConnected(queue.getOrigin().site()) ? null : audit.getAdoptedRecordHolder();
     }
 
     /** Returns a connected peer that may hold records which this copy lacks while the origin is disconnected, or null. */
@@ -452,6 +455,11 @@ final class UpstreamSelector implements PeerSearch.Listener {
                 && position.leaderEpoch() >= 0
                 && (successor.leaderEpoch() == position.leaderEpoch() + 1
                         || successor.leaderEpoch() == position.leaderEpoch());
+    }
+
+    @Override
+    public void onAdoptedRecords(String peer, OriginPosition adoptedEnd) {
+        audit.onAdoptedRecords(peer, adoptedEnd);
     }
 
     @Override

@@ -19,6 +19,7 @@ import io.sitemirror.worker.kafka.fetch.LogReader;
 import io.sitemirror.worker.offsetsync.map.OffsetMap;
 import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.runtime.Scheduler;
+import io.sitemirror.worker.topic.AdoptedPrefix;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -68,6 +69,10 @@ final class CopyReader implements LogCursor, LogListener {
     private final Listener listener;
     private final Cancellable watch;
     private final Cancellable stallCheck;
+    /** The search starts once this has shown whether the copy retains adopted records. */
+    private @Nullable Cancellable logStartLookup;
+
+    private @Nullable OriginPosition adoptedEnd;
     private CopyStates.@Nullable State state;
 
     /** The state that {@link #matcher} examines. Its scans end with that map, because later records need other probes. */
@@ -104,6 +109,7 @@ final class CopyReader implements LogCursor, LogListener {
             CopyStates states,
             TopicIdPartition copy,
             boolean compacted,
+            @Nullable AdoptedPrefix prefix,
             CopyRequest request,
             Listener listener) {
         this.scheduler = scheduler;
@@ -114,6 +120,20 @@ final class CopyReader implements LogCursor, LogListener {
         this.listener = listener;
         watch = states.watchCopy(copy, decidesGap(), scheduler, this::onState);
         stallCheck = scheduler.scheduleRepeatedly(STALL_CHECK_INTERVAL, this::checkStall);
+        if (prefix != null) {
+            logStartLookup = reader.listOffsetByTopicId(
+                    copy,
+                    LogReader.EARLIEST_TIMESTAMP,
+                    IsolationLevel.READ_COMMITTED,
+                    offset -> onLogStart(offset, prefix),
+                    this::onError);
+        }
+    }
+
+    /** See {@link CopySubscription#getAdoptedEnd}. */
+    @Nullable
+    OriginPosition getAdoptedEnd() {
+        return adoptedEnd;
     }
 
     @Override
@@ -138,6 +158,9 @@ final class CopyReader implements LogCursor, LogListener {
         cancelled = true;
         watch.cancel();
         stallCheck.cancel();
+        if (logStartLookup != null) {
+            logStartLookup.cancel();
+        }
         stopScan();
     }
 
@@ -171,8 +194,16 @@ final class CopyReader implements LogCursor, LogListener {
     @Override
     public void onError(KafkaException retriedError) {}
 
+    private void onLogStart(long offset, AdoptedPrefix prefix) {
+        logStartLookup = null;
+        adoptedEnd = offset < prefix.copyEndOffset() ? prefix.originEnd() : null;
+        if (state != null) {
+            onState(state);
+        }
+    }
+
     private void onState(CopyStates.State newState) {
-        if (newState.fencePending() && !examined) {
+        if (logStartLookup != null || (newState.fencePending() && !examined)) {
             state = newState;
             return;
         }

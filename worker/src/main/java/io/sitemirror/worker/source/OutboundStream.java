@@ -289,6 +289,7 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
                     context.copies(),
                     new TopicIdPartition(copyTopicId, partition.topicPartition()),
                     copy.origin().isCompacted(),
+                    copy.adoptedPrefixes().get(partition.partition()),
                     request,
                     this);
             pendingOpen = copyReader;
@@ -438,7 +439,11 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
         if (state != State.ENDED) {
             stopReading();
             state = State.ENDED;
-            sendEvent(FeedEvent.newBuilder().setCopyEnd(CopyCodec.encodeEnd(end)), buffer.getEndPosition());
+            sendEvent(
+                    FeedEvent.newBuilder()
+                            .setCopyEnd(
+                                    CopyCodec.encodeEnd(end, copyReader == null ? null : copyReader.getAdoptedEnd())),
+                    buffer.getEndPosition());
         }
     }
 

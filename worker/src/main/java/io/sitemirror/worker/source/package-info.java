@@ -24,7 +24,8 @@
  *       at any skipped offset, unless this copy has had all tombstones that it needs ({@code TombstoneCoverage}).
  *   <li>At records that retention has deleted, and at skipped offsets of a map that was rebuilt from headers, the peer
  *       waits for the origin. It passes them once the origin lacks them too or is declared lost.
- *   <li>Foreign and adopted records are never served. No record is served to its origin, or to a site that the
+ *   <li>Foreign and adopted records are never served. The last event names the end of the latter, and the peer reports
+ *       those that it lacks. No record is served to its origin, or to a site that the
  *       origin's flows leave out.
  *   <li>An answer at a gap waits until a former owner's last batch is fenced, and until the writer has appended the
  *       queued records that the origin may have lost.

@@ -221,17 +221,33 @@ public final class PartitionProblems {
     /** A later audit that finds the same {@code lastRecord} does not undo an acknowledgement. */
     public void reportPassedRecords(String peer, RecordFingerprint lastRecord) {
         OriginHeader coordinates = lastRecord.coordinates();
-        registry.reportIncident(new Incident(
+        reportRecordsAtPeer(
                 "%s/%s/%d/%d"
                         .formatted(
                                 partition.topicId(),
                                 coordinates.topicId(),
                                 coordinates.offset(),
                                 lastRecord.checksum()),
+                peer,
+                "Site %s holds records that the origin has lost, up to offset %d in leader epoch %d of topic ID %s. This copy has passed them, and cannot insert them."
+                        .formatted(peer, coordinates.offset(), coordinates.leaderEpoch(), coordinates.topicId()));
+    }
+
+    /** A later report of the same {@code adoptedEnd} does not undo an acknowledgement. */
+    public void reportAdoptedRecords(String peer, OriginPosition adoptedEnd) {
+        reportRecordsAtPeer(
+                "%s/%s/%d/adopted".formatted(partition.topicId(), adoptedEnd.topicId(), adoptedEnd.offset()),
+                peer,
+                "Site %s holds records that it adopted from MirrorMaker 2, below origin offset %d of topic ID %s. This copy lacks them, and only the origin could have sent them."
+                        .formatted(peer, adoptedEnd.offset(), adoptedEnd.topicId()));
+    }
+
+    private void reportRecordsAtPeer(String id, String peer, String cause) {
+        registry.reportIncident(new Incident(
+                id,
                 RECORDS_ONLY_AT_PEER,
                 subject,
-                "Site %s holds records that the origin has lost, up to offset %d in leader epoch %d of topic ID %s. This copy has passed them, and cannot insert them."
-                        .formatted(peer, coordinates.offset(), coordinates.leaderEpoch(), coordinates.topicId()),
+                cause,
                 "Consumers that need those records must read them at site " + peer + ".",
                 System.currentTimeMillis(),
                 -1));
