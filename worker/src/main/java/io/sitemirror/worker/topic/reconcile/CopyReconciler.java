@@ -239,7 +239,8 @@ final class CopyReconciler {
         // If an operator has deleted the latter, its reservation keeps it from returning.
         boolean created = writable != null && writable.partitionCount() >= origin.partitionCount();
         boolean ended = stored != null && !stored.topic().exported();
-        boolean extendsCopy = writable != null && !writable.origin().topicId().equals(origin.topicId());
+        boolean extendsCopy = writable != null
+                && (relayed.deleted() || !writable.origin().topicId().equals(origin.topicId()));
         boolean complete = (isLost(origin) || extendsCopy) ? created : ended;
         if (!isAccepted(origin) || complete) {
             return;
