@@ -2,6 +2,7 @@ package io.sitemirror.worker.topic.catalog;
 
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.kafka.TopicIds;
+import io.sitemirror.worker.proto.AclRule;
 import io.sitemirror.worker.proto.CatalogRecord;
 import io.sitemirror.worker.topic.AdoptedPrefix;
 import io.sitemirror.worker.topic.CopyConfigs;
@@ -22,11 +23,13 @@ import io.sitemirror.worker.topic.catalog.CatalogEntry.Site;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.PatternSyntaxException;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.acl.AclBinding;
 
 /** Converts catalog entries to and from the values of the catalog topic. */
 final class CatalogCodec {
@@ -98,6 +101,18 @@ final class CatalogCodec {
                     .setTopicId(TopicIds.toProto(delivered.topicId()))
                     .putAllEndOffsets(delivered.endOffsets())
                     .setTimeMs(delivered.timeMs());
+        } else if (entry instanceof CatalogEntry.FormerAcls former) {
+            message.getFormerAclsBuilder()
+                    .setOriginSite(former.originSite())
+                    .setName(former.name())
+                    .setOriginTopicId(TopicIds.toProto(former.originTopicId()))
+                    .addAllDenials(
+                            former.denials().stream().map(TopicCodec::encodeAcl).toList());
+        } else if (entry instanceof CatalogEntry.WithheldReaders readers) {
+            message.getWithheldReadersBuilder()
+                    .setName(readers.name())
+                    .setOriginTopicId(TopicIds.toProto(readers.originTopicId()))
+                    .addAllPrincipals(readers.principals());
         } else if (entry instanceof KeptLimits kept) {
             message.getKeptLimitsBuilder()
                     .setName(kept.name())
@@ -188,8 +203,26 @@ final class CatalogCodec {
                 new CatalogEntry.RefillRelease(
                         message.getRefillRelease().getName(),
                         TopicIds.fromProto(message.getRefillRelease().getTopicId()));
+            case FORMER_ACLS -> decodeFormerAcls(message.getFormerAcls());
+            case WITHHELD_READERS ->
+                new CatalogEntry.WithheldReaders(
+                        message.getWithheldReaders().getName(),
+                        TopicIds.fromProto(message.getWithheldReaders().getOriginTopicId()),
+                        Set.copyOf(message.getWithheldReaders().getPrincipalsList()));
             case ENTRY_NOT_SET -> throw new IOException("Unknown type of catalog entry");
         };
+    }
+
+    private static CatalogEntry decodeFormerAcls(CatalogRecord.FormerAcls message) throws IOException {
+        Set<AclBinding> denials = new HashSet<>();
+        for (AclRule rule : message.getDenialsList()) {
+            denials.add(TopicCodec.decodeAcl(rule));
+        }
+        return new CatalogEntry.FormerAcls(
+                message.getOriginSite(),
+                message.getName(),
+                TopicIds.fromProto(message.getOriginTopicId()),
+                Set.copyOf(denials));
     }
 
     private static CatalogRecord.Adoption encodeAdoption(Adoption adoption) {

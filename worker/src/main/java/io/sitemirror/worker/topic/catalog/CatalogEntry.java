@@ -20,6 +20,7 @@ public sealed interface CatalogEntry {
     String VERSION_2_KEY_PREFIX = "v2/";
 
     String VERSION_3_KEY_PREFIX = "v3/";
+    String VERSION_4_KEY_PREFIX = "v4/";
 
     String getKey();
 
@@ -120,6 +121,31 @@ public sealed interface CatalogEntry {
             return KEY_PREFIX + "acl/"
                     + Base64.getEncoder()
                             .encodeToString(TopicCodec.encodeAcl(binding).toByteArray());
+        }
+    }
+
+    /**
+     * The copy {@code name} had imported ACLs when its origin stopped exporting the topic {@code originTopicId}.
+     *
+     * @param denials those of Read, with the copy's literal name, also for later topics that have ended
+     */
+    record FormerAcls(String originSite, String name, Uuid originTopicId, Set<AclBinding> denials)
+            implements CatalogEntry {
+        public static String toKey(String name) {
+            return VERSION_4_KEY_PREFIX + "former-acls/" + name;
+        }
+
+        @Override
+        public String getKey() {
+            return toKey(name);
+        }
+    }
+
+    /** The principals because of which the copy {@code name} was last refused the records of {@code originTopicId}. */
+    record WithheldReaders(String name, Uuid originTopicId, Set<String> principals) implements CatalogEntry {
+        @Override
+        public String getKey() {
+            return VERSION_4_KEY_PREFIX + "withheld/" + name + "/" + originTopicId;
         }
     }
 

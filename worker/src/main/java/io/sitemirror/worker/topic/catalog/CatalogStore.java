@@ -320,7 +320,8 @@ public final class CatalogStore implements SiteRegistry, CopyRequirements, AutoC
             entries.remove(key);
         } else if (key.startsWith(CatalogEntry.KEY_PREFIX)
                 || key.startsWith(CatalogEntry.VERSION_2_KEY_PREFIX)
-                || key.startsWith(CatalogEntry.VERSION_3_KEY_PREFIX)) {
+                || key.startsWith(CatalogEntry.VERSION_3_KEY_PREFIX)
+                || key.startsWith(CatalogEntry.VERSION_4_KEY_PREFIX)) {
             try {
                 CatalogEntry entry = CatalogCodec.decodeEntry(record.value());
                 entries.put(entry.getKey(), entry);

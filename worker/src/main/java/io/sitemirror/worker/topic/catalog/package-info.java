@@ -21,6 +21,8 @@
  * v3/listed/ALIAS              the first topic list of another site has been applied
  * v3/refill/NAME               the topic ID of a recreated copy that no longer waits for consumers
  * v3/retention-margin/NAME     a copy has received a record without a timestamp
+ * v4/former-acls/NAME          the imported denials that a copy keeps for the records of former topics
+ * v4/withheld/NAME/TOPIC_ID    the principals that may read a copy, but not that origin topic
  * }</pre>
  *
  * <p>{@code __sitemirror.adoptions} repeats the {@code v1/adoption/} entries, and {@code __sitemirror.imported-acls}

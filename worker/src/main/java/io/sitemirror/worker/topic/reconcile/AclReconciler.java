@@ -79,11 +79,13 @@ final class AclReconciler {
     private final Admin admin;
     private final ClusterSettingsCache settings;
     private final WorkerGrants workerGrants;
+    private final FormerDenials formerDenials;
 
     AclReconciler(ReconcilerContext context, Admin admin, ClusterSettingsCache settings) {
         this.context = context;
         this.admin = admin;
         this.settings = settings;
+        formerDenials = new FormerDenials(context);
         workerGrants = new WorkerGrants(context.site(), context.admin()::findPrincipal);
     }
 
@@ -94,6 +96,7 @@ final class AclReconciler {
     }
 
     Result reconcileAcls(Map<String, SiteExports> exports) {
+        formerDenials.storeDenials(exports);
         Set<AclBinding> existingAcls;
         try {
             existingAcls = new HashSet<>(TopicAdmin.getResult(
@@ -131,6 +134,15 @@ final class AclReconciler {
         Map<AclBinding, ImportedAcl> importedAcls = getImportedAcls();
         Map<AclBinding, ImportedAcl> expectedAcls = findExpectedAcls(exports, importedAcls);
         exports.keySet().forEach(site -> addDerivedDenials(site, exports, existingAcls, importedAcls, expectedAcls));
+        formerDenials
+                .listDenials(
+                        exports,
+                        policy,
+                        () -> Stream.concat(
+                                        existingAcls.stream().filter(acl -> !importedAcls.containsKey(acl)),
+                                        expectedAcls.keySet().stream())
+                                .collect(Collectors.toSet()))
+                .forEach(denial -> expectedAcls.put(denial.binding(), denial));
         expectedAcls.keySet().removeIf(acl -> existingAcls.contains(acl) && !importedAcls.containsKey(acl));
         boolean alterable = authorization.alterable();
         if (!isSyncEnabled() && !expectedAcls.isEmpty()) {
@@ -221,7 +233,9 @@ final class AclReconciler {
                         copies,
                         obsoleteDenials,
                         () -> Stream.concat(
-                                        existingAcls.stream().filter(acl -> !importedAcls.containsKey(acl)),
+                                        existingAcls.stream()
+                                                .filter(acl -> !importedAcls.containsKey(acl)
+                                                        || (!isSyncEnabled() && !isDenial(acl))),
                                         expectedAcls.keySet().stream().filter(AclReconciler::isDenial))
                                 .collect(Collectors.toSet()))
                 .stream()

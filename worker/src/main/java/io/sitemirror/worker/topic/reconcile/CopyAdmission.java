@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides which copies receive no records, because the local cluster would disclose or duplicate them, or has no room. */
 final class CopyAdmission {
+    static final String FORMER_RECORDS_FIX =
+            "Once those records have expired at all sites, or may be read, list the topic in replication.acl-exempt-topics until this problem ends.";
+
     private static final int MAX_LISTED_PRINCIPALS = 5;
 
     /** Brokers apply an ACL after the controller, and still answer the fetches that wait, for 500 ms by default. */
@@ -40,6 +44,7 @@ final class CopyAdmission {
 
     private final ReconcilerContext context;
     private final ClusterSettingsCache settings;
+    private final WithheldReaderTracker withheldReaders;
     private final Supplier<@Nullable String> workerPrincipal;
 
     /** Without the local ACLs, any principal may be able to read a copy. */
@@ -49,6 +54,7 @@ final class CopyAdmission {
             ReconcilerContext context, ClusterSettingsCache settings, Supplier<@Nullable String> workerPrincipal) {
         this.context = context;
         this.settings = settings;
+        withheldReaders = new WithheldReaderTracker(context.store());
         this.workerPrincipal = workerPrincipal;
     }
 
@@ -64,6 +70,7 @@ final class CopyAdmission {
                                 context.site(),
                                 "No record is copied to this site. " + cause,
                                 BrokerSettings.TIMEOUTS_FIX));
+        withheldReaders.startCycle();
         AclPolicy policy = acls.policy().getMostPermissive();
         if (!localAccess.hasSameRules(policy, acls.localAcls())) {
             localAccess = new TopicAccess(policy, acls.localAcls());
@@ -81,8 +88,26 @@ final class CopyAdmission {
                         exports.getOrDefault(site, SiteExports.EMPTY).topics().keySet()));
         long nowNanos = context.nanoClock().getAsLong();
         exposureNanos.values().removeIf(nanos -> nowNanos - nanos >= ACL_EFFECT_DELAY.toNanos());
-        return origin ->
-                unsafeTimeouts.or(() -> findAclRefusal(origin, exports, acls)).or(() -> findStorageRefusal(origin));
+        return origin -> unsafeTimeouts
+                .or(() -> findAclRefusal(origin, exports, acls))
+                .or(() -> findFormerTopicRefusal(origin))
+                .or(() -> findStorageRefusal(origin));
+    }
+
+    private Optional<Problem> findFormerTopicRefusal(OriginTopic origin) {
+        String name = getCopyName(origin);
+        Set<String> readers = withheldReaders
+                .listFormerReaders(name, origin.topicId())
+                .filter(principal -> localAccess.mayRead(name, principal))
+                .collect(Collectors.toCollection(TreeSet::new));
+        return readers.isEmpty() || context.config().get().replication().isAclExempt(origin.name())
+                ? Optional.empty()
+                : Optional.of(new Problem(
+                        "copy_awaits_acls",
+                        name,
+                        "No record is copied to site " + context.site() + ", because " + formatPrincipals(readers)
+                                + " may read the copy, but not a former topic whose records it would get from other sites.",
+                        "Deny them Read on the copy. " + FORMER_RECORDS_FIX));
     }
 
     private Optional<Problem> findStorageRefusal(OriginTopic origin) {
@@ -102,6 +127,7 @@ final class CopyAdmission {
             OriginTopic origin, Map<String, SiteExports> exports, AclReconciler.Result acls) {
         ReplicationConfig config = context.config().get().replication();
         if (config.isAclExempt(origin.name())) {
+            withheldReaders.forgetCopy(getCopyName(origin));
             return Optional.empty();
         }
         SiteExports originExports = exports.get(origin.site());
@@ -141,6 +167,7 @@ final class CopyAdmission {
         Set<String> readers = comparison
                 .additionalReaders()
                 .computeIfAbsent(origin.name(), name -> findAdditionalReaders(origin, comparison.originAccess()));
+        withheldReaders.setReaders(getCopyName(origin), origin.topicId(), readers);
         if (hasUnexaminedRestriction(origin) || (!readers.isEmpty() && hasCopy(origin))) {
             exposureNanos.put(getCopyName(origin), context.nanoClock().getAsLong());
         }
@@ -200,15 +227,19 @@ final class CopyAdmission {
                     restriction + "no local ACL keeps allow.everyone.if.no.acl.found from applying to the copy.",
                     "Grant the workers and the copy's consumers their ACLs on it, or set replication.sync-acls.");
         }
-        String names = readers.stream().limit(MAX_LISTED_PRINCIPALS).collect(Collectors.joining(", "))
-                + (readers.size() > MAX_LISTED_PRINCIPALS
-                        ? " and " + (readers.size() - MAX_LISTED_PRINCIPALS) + " more"
-                        : "");
         return createProblem(
                 origin,
-                names + " may read the copy, including any records that it already has, but not its origin.",
+                formatPrincipals(readers)
+                        + " may read the copy, including any records that it already has, but not its origin.",
                 "Deny them Read on the copy, or allow them Read at site " + origin.site()
                         + ". With Alter on the cluster, the workers import the origin's denials.");
+    }
+
+    static String formatPrincipals(Set<String> principals) {
+        return principals.stream().limit(MAX_LISTED_PRINCIPALS).collect(Collectors.joining(", "))
+                + (principals.size() > MAX_LISTED_PRINCIPALS
+                        ? " and " + (principals.size() - MAX_LISTED_PRINCIPALS) + " more"
+                        : "");
     }
 
     /** Returns the stored decision. No new copy is created while its origin answers, but cannot read its ACLs. */

@@ -31,7 +31,7 @@ final class RevokedReaders {
      * Returns the denials that {@code copies} of one origin need.
      *
      * @param obsoleteDenials the imported denials that the origin does not list, including earlier results of this method
-     * @param remainingAcls the operator's ACLs, and the denials that the origin lists
+     * @param remainingAcls the operator's ACLs, the imported grants that are no longer synchronized, and the denials that the origin lists
      */
     static List<AclBinding> findDenials(
             SiteExports exports,

@@ -77,6 +77,7 @@ public final class TopicManager implements AutoCloseable {
     private final CopyAdmission admission;
     private final HiddenTopicMonitor hiddenTopics;
     private final List<Cancellable> observers = new ArrayList<>();
+    private final DeletedTopicAcls deletedTopicAcls = new DeletedTopicAcls();
     private final RecordSizeSampler recordSizes;
     private final SizeMarginEstimator sizeMargins = new SizeMarginEstimator();
     private final Function<RemoteTopic, FormerTopics> findFormerTopics;
@@ -251,6 +252,7 @@ public final class TopicManager implements AutoCloseable {
             setUnexportedTopics(List.of());
             recordSizes.discardEndOffsets();
             compactionPauses.clear();
+            deletedTopicAcls.clear();
             sizeMargins.clear();
             sizeMarginsMs = Map.of();
         }
@@ -276,7 +278,9 @@ public final class TopicManager implements AutoCloseable {
                         aclResult.policy(),
                         aclResult.localAcls(),
                         aclResult.localAcls().isEmpty() ? null : aclReconciler.findWorkerPrincipal());
-        Optional<Set<AclBinding>> acls = aclResult.exportedAcls();
+        Optional<Set<AclBinding>> acls = aclResult
+                .exportedAcls()
+                .map(listed -> deletedTopicAcls.addRetainedAcls(listed, aclResult.policy(), this::findMissingTopics));
         setLeaderExports(new SiteExports(
                 Map.of(),
                 acls.orElse(Set.of()),
@@ -318,6 +322,15 @@ public final class TopicManager implements AutoCloseable {
             setLeaderExports(null);
             throw e;
         }
+    }
+
+    private List<String> findMissingTopics() {
+        Set<Uuid> listedIds =
+                listTopics().values().stream().map(ListedTopic::topicId).collect(Collectors.toSet());
+        return context.store().getCatalog().get().exportedTopics().values().stream()
+                .filter(topic -> !listedIds.contains(topic.topicId()))
+                .map(OriginTopic::name)
+                .toList();
     }
 
     private List<OriginTopic> reportHiddenTopics(Map<String, ListedTopic> listing) {

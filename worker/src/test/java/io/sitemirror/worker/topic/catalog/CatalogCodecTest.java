@@ -50,6 +50,8 @@ class CatalogCodecTest {
                 new CatalogEntry.CompactionSuspension("north.orders", 7),
                 new CatalogEntry.RetentionMargin("north.orders"),
                 new CatalogEntry.ListedSite("north"),
+                new CatalogEntry.FormerAcls("north", "north.orders", new Uuid(3, 4), Set.of(ACL)),
+                new CatalogEntry.WithheldReaders("north.orders", new Uuid(3, 4), Set.of("User:analyst")),
                 new CatalogEntry.DenialVersions("digest", List.of(-1L, 2L)),
                 new CatalogEntry.DeliveredOffsets("harbor", new Uuid(3, 4), Map.of(0, 5L, 2, 0L), 9),
                 new CatalogEntry.RefillRelease("north.orders", new Uuid(3, 4)),
@@ -108,6 +110,10 @@ class CatalogCodecTest {
 
     /** Workers that know only format version 1 read every key with its prefix, and no other. */
     private static void assertKeyPrefix(CatalogEntry entry) {
+        if (entry instanceof CatalogEntry.FormerAcls || entry instanceof CatalogEntry.WithheldReaders) {
+            assertThat(entry.getKey()).startsWith("v4/");
+            return;
+        }
         boolean needsVersion3 = entry instanceof CatalogEntry.RetentionMargin
                 || entry instanceof CatalogEntry.ListedSite
                 || entry instanceof CatalogEntry.RefillRelease

@@ -20,7 +20,9 @@ import io.sitemirror.worker.topic.AppliedSettings;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.Restriction;
+import io.sitemirror.worker.topic.TopicAccess;
 import io.sitemirror.worker.topic.admin.BrokerSettings;
+import io.sitemirror.worker.topic.catalog.CatalogEntry;
 import io.sitemirror.worker.topic.export.RelayedTopics.RelayedTopic;
 import io.sitemirror.worker.topic.export.SiteExports;
 import java.lang.reflect.Proxy;
@@ -47,6 +49,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which records leave a site or reach a copy under default settings. The broker allows everyone by default. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -188,6 +191,86 @@ class CopyAdmissionIT {
         harbor.runCyclesUntil(
                 () -> assertThat(harbor.store.getState().getCopy(copy).topic().aclsMissing())
                         .isFalse());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void denialOutlastsTheAclsOfItsEndedTopicUntilAnExemption(boolean recreated) {
+        String name = "hr-" + recreated;
+        String copy = "north." + name;
+        AclBinding grant = createAcl(TOPIC, "*", "recruiter", ALLOW, READ);
+        AclBinding denial = createAcl(TOPIC, copy, "recruiter", DENY, READ);
+        grantLocally(copy, "recruiter");
+        exportTopic(name, AclPolicy.DENY_BY_DEFAULT, grant, createAcl(TOPIC, name, "recruiter", DENY, READ));
+        waitForCopying(copy);
+
+        exportOrigin(
+                new OriginTopic("north", recreated ? name : "unrelated", Uuid.randomUuid(), 1, Map.of()),
+                AclPolicy.DENY_BY_DEFAULT,
+                grant);
+        for (int cycleIndex = 0; cycleIndex < 3; cycleIndex++) {
+            harbor.runCyclesUntil(() -> {});
+            assertThat(harbor.reconcileAcls().localAcls()).contains(denial);
+        }
+        assertThat(describeAcls()).contains(denial);
+        assertThat(harbor.findProblems(copy))
+                .extracting(Problem::kind)
+                .isEqualTo(recreated ? List.of("copy_keeps_denials") : List.of());
+
+        harbor.config.set(TestConfigs.createThreeSites("replication: {acl-exempt-topics: [" + name + "]}"));
+        harbor.runCyclesUntil(() -> assertThat(harbor.store.getState().getEntries(CatalogEntry.ImportedAcl.class))
+                .noneMatch(entry -> entry.binding().equals(denial)));
+        resetConfig();
+        assertThat(harbor.reconcileAcls().localAcls()).doesNotContain(denial);
+    }
+
+    @Test
+    void copyOfADeletedTopicDoesNotLoseItsLastAclInAClusterThatAllowsEveryone() {
+        harbor.config.set(TestConfigs.createThreeSites("replication: {sync-acls: true}"));
+        exportTopic("grades", AclPolicy.ALLOW_BY_DEFAULT, createAcl(TOPIC, "grades", "teacher", ALLOW, READ));
+        waitForCopying("north.grades");
+        exportTopic("unrelated", AclPolicy.ALLOW_BY_DEFAULT);
+        for (int cycleIndex = 0; cycleIndex < 3; cycleIndex++) {
+            harbor.runCyclesUntil(() -> {});
+        }
+        TopicAccess access = new TopicAccess(
+                AclPolicy.ALLOW_BY_DEFAULT, harbor.reconcileAcls().localAcls());
+        assertThat(access.mayRead("north.grades", "User:student")).isFalse();
+        assertThat(access.mayRead("north.grades", "User:worker")).isTrue();
+    }
+
+    @Test
+    void importedGrantThatIsNoLongerSynchronizedGetsADenial() {
+        grantLocally("north.holidays", "worker");
+        harbor.config.set(TestConfigs.createThreeSites("replication: {sync-acls: true}"));
+        exportRestrictedTopic("holidays", 0, createAcl(TOPIC, "holidays", "intern", ALLOW, READ));
+        harbor.runCyclesUntil(
+                () -> assertThat(describeAcls()).contains(createAcl(TOPIC, "north.holidays", "intern", ALLOW, READ)));
+        waitForCopying("north.holidays");
+        resetConfig();
+        exportRestrictedTopic("holidays", 1);
+        assertThat(harbor.reconcileAcls().localAcls())
+                .contains(createAcl(TOPIC, "north.holidays", "intern", DENY, READ));
+    }
+
+    @Test
+    void withheldCopyStaysWithheldAfterARecreationUntilItsReaderIsDenied() {
+        grantLocally("north.offers", "bidder");
+        exportTopic("offers", AclPolicy.DENY_BY_DEFAULT);
+        waitForRefusal("north.offers", "User:bidder");
+        exportOrigin(
+                new OriginTopic("north", "offers", Uuid.randomUuid(), 1, Map.of()),
+                AclPolicy.DENY_BY_DEFAULT,
+                createAcl(TOPIC, "offers", "bidder", ALLOW, READ));
+        harbor.runCyclesUntil(() -> {});
+        assertThat(harbor.findProblems("north.offers").toString())
+                .contains("User:bidder may read the copy, but not a former topic");
+        assertThat(harbor.getCatalog().remoteTopics()).doesNotContainKey("north.offers");
+
+        getResult(harbor.admin
+                .createAcls(List.of(createAcl(TOPIC, "north.offers", "bidder", DENY, READ)))
+                .all());
+        waitForCopying("north.offers");
     }
 
     /** A target that has missed both events must not get the former topic's records from a peer. */
@@ -470,11 +553,14 @@ class CopyAdmissionIT {
     }
 
     private OriginTopic exportTopic(String name, Map<String, String> configs, AclPolicy policy, AclBinding... acls) {
-        OriginTopic origin = new OriginTopic("north", name, new Uuid(1, name.hashCode()), 1, configs);
+        return exportOrigin(new OriginTopic("north", name, new Uuid(1, name.hashCode()), 1, configs), policy, acls);
+    }
+
+    private OriginTopic exportOrigin(OriginTopic origin, AclPolicy policy, AclBinding... acls) {
         harbor.exports.put(
                 "north",
                 new SiteExports(
-                        Map.of(name, origin),
+                        Map.of(origin.name(), origin),
                         Set.of(acls),
                         true,
                         true,

@@ -789,6 +789,15 @@ class TopicReconciliationIT {
         waitForAcls("User:analyst", importedDenial, secondMarker);
 
         harbor.exports.put("north", new SiteExports(Map.of(), Set.of(), true));
+        waitForAcls("User:analyst", importedDenial);
+        harbor.runCyclesUntil(() -> {});
+        assertThat(describeAcls("User:analyst")).containsExactly(importedDenial);
+
+        MirrorConfig previous = harbor.config.get();
+        harbor.config.set(TestConfigs.createThreeSites("replication: {sync-acls: true, acl-exempt-topics: [payroll]}"));
+        harbor.runCyclesUntil(() -> assertThat(harbor.store.getState().getEntries(CatalogEntry.ImportedAcl.class))
+                .noneMatch(entry -> entry.binding().pattern().name().equals("north.payroll")));
+        harbor.config.set(previous);
         waitForAcls("User:analyst");
     }
 

@@ -1,0 +1,26 @@
+# Deleting a deleted topic's ACLs exposed its records in the copies
+
+Fixed, except for later grants. **Found by** an independent test of access.
+
+**Symptom.** North allowed an analyst a prefix, and denied it two topics. After their deletion and that of the denials, the analyst read 100 of 100 former records in each copy.
+
+**Cause.** The leader judged a copy's former records by the ACLs that its origin's name has now.
+
+**Fix.** What restricted a topic when it ended stays in force, until the topic is listed in `replication.acl-exempt-topics` or is exported again with the same ID.
+
+| Restriction | What keeps it |
+|---|---|
+| An imported denial | `FormerDenials` stores it, and keeps it with the copy's literal name. If it restricts a later topic more than the origin does, that is `copy_keeps_denials`. |
+| The last imported ACL, in a cluster that allows everyone | A denial of an unused principal replaces it. |
+| The copy was withheld | `WithheldReaderTracker` stores the principals. After a recreation the copy waits until they may not read it, because peers would send the former records. |
+| The topic and its ACLs are deleted at once | The origin exported the ACLs' removal two seconds before the topic's. `DeletedTopicAcls` keeps the order. |
+
+**Rejected.** Keeping every denial of a copy that has former records needs no stored state, but no denial of a recreated topic could ever be revoked. An expiry by the retention is wrong while a dark site postpones the deletion.
+
+**Cost.** Two kinds of catalog entry with the prefix `v4/`, which earlier releases ignore. One more topic listing in a cycle in which an ACL was deleted.
+A tool that deletes a topic's grants before the topic, and then creates both again, looks like a restriction, and can need the exemption once.
+
+**What remains.** A grant that is added for a recreated topic covers the former records in its copies, since one Kafka topic holds both. An origin's leader that changes within the two seconds exports the old order.
+
+**Tests.** In `CopyAdmissionIT`: `denialOutlastsTheAclsOfItsEndedTopicUntilAnExemption`, `copyOfADeletedTopicDoesNotLoseItsLastAclInAClusterThatAllowsEveryone` and `withheldCopyStaysWithheldAfterARecreationUntilItsReaderIsDenied`. `DeletedTopicAclsTest`.
+`TopicReconciliationIT.keepsTheAclsOfACopyWhoseOriginIsNoLongerExported` asserted the deletion of the denial, and now requires the exemption for it.
