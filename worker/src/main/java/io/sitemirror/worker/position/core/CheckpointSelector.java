@@ -63,6 +63,7 @@ final class CheckpointSelector {
                 || (candidates.size() == 1 && isOwnCommit(candidates.get(0)))
                 || (candidates.isEmpty() && position.hasOwnCommit())
                 || (position.state == State.RESET_POLICY
+                        && !position.hasFlag(Flag.SEEDED)
                         && versions.stream()
                                 .allMatch(version ->
                                         version.seed() && version.site().equals(site)));

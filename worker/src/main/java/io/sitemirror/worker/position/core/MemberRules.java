@@ -121,11 +121,14 @@ final class MemberRules {
                         Math::min);
             }
             Position position = update.read(seed.partition());
+            boolean exported = position.hasUncommittedSeed();
             if (seed.reason() == Seed.Reason.RESET_POLICY
-                    || !position.listVersions().isEmpty()) {
+                    || (!exported && !position.listVersions().isEmpty())) {
                 continue;
             }
-            if (seed.reason() == Seed.Reason.LATEST) {
+            if (exported) {
+                position.setFlag(Flag.SEEDED, true);
+            } else if (seed.reason() == Seed.Reason.LATEST) {
                 Version version = Version.of(update.site, update.createRootLineage())
                         .toFallback()
                         .toSeed();

@@ -44,7 +44,7 @@ public final class Position {
         REACHED,
         /** The translation is due to be written again, so that it does not expire. */
         REFRESH_DUE,
-        /** The position gets the log start while it has no checkpoint. */
+        /** The position gets the log start while it has no checkpoint, or the seed that this site has exported. */
         SEEDED,
         /** The seed is one of those that an outage causes, and expires afterwards. */
         SEED_SPECULATIVE,
@@ -188,6 +188,11 @@ public final class Position {
 
     public boolean hasTranslation() {
         return state == State.TRANSLATED && hasOffset();
+    }
+
+    /** Returns whether other sites get a start offset from this one, which leaves its own to the reset policy. */
+    boolean hasUncommittedSeed() {
+        return state == State.RESET_POLICY && !hasFlag(Flag.SEEDED) && !listVersions().isEmpty();
     }
 
     /** Returns the offset that the broker holds, or {@link #NO_OFFSET}. */

@@ -212,5 +212,6 @@ final class RemovalRules {
                         false));
         position.state = State.RESET_POLICY;
         position.clearFlags(Flag.USED, Flag.SEEDED);
+        update.addGroupChanges(GroupListener.SEED);
     }
 }

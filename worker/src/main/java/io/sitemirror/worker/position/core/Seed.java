@@ -21,7 +21,7 @@ public record Seed(TopicPartition partition, Reason reason, boolean newAtOrigin)
         OUTAGE_UNLIKELY,
         /** The topic is an existing further origin of one that an {@code assign()} group of an unreachable site reads. */
         OUTAGE_EXISTING,
-        /** The group runs here and is in {@code groups.latest}, so other sites get the current log end. */
+        /** The group runs here and is in {@code groups.latest}, so all sites get the current log end. */
         LATEST,
         /** The group runs here, and its reset policy has decided about the partition. It gets no offset. */
         RESET_POLICY;

@@ -90,6 +90,7 @@ public final class SeedSelector {
         }
         findTopics();
         topics.forEach(this::addSeeds);
+        addExportedSeeds();
         addOutageSeeds();
         return List.copyOf(seeds.values());
     }
@@ -134,12 +135,32 @@ public final class SeedSelector {
                 localTopics.addAll(matches);
             }
         }
-        if (local.movedAway && local.memberTopics.isEmpty()) {
-            // The group has run elsewhere on seeds, so a return without them would skip records.
+        if (hasMovedAway()) {
             localTopics.clear();
         }
         List<String> declared = Objects.requireNonNullElse(catalog.findDeclaredTopics(group.getName()), List.of());
         declared.forEach(name -> topics.put(name, Seed.Reason.SUBSCRIBED));
+    }
+
+    /** The group has then run elsewhere on seeds, so a return without them would skip records. */
+    private boolean hasMovedAway() {
+        return group.local.movedAway && group.local.memberTopics.isEmpty();
+    }
+
+    /** Adds the seeds that this site exports and must also commit, because a later start at the log end would pass them. */
+    private void addExportedSeeds() {
+        List<Position> exported = Selection.filter(positions, Position::hasUncommittedSeed);
+        boolean continuedElsewhere = !exported.isEmpty()
+                && hasMovedAway()
+                && findSources().stream().anyMatch(source -> !source.equals(group.settings.site()));
+        for (Position position : exported) {
+            if (continuedElsewhere
+                    || position.listVersions().stream().allMatch(Version::fallback)
+                    || (group.settings.startsAtLatest()
+                            && group.local.runTopics.contains(position.partition.topic()))) {
+                seeds.put(position.partition, new Seed(position.partition, Seed.Reason.SUBSCRIBED, false));
+            }
+        }
     }
 
     /** A classic consumer does not reveal its pattern, which is presumed to match a further origin of its topic. */
