@@ -2,6 +2,7 @@ package io.sitemirror.worker.position;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sitemirror.worker.proto.PositionsRequest;
 import io.sitemirror.worker.testing.Seeds;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -45,6 +46,9 @@ class DeletionSimulationTest {
 
         /** By site and origin, the last commit. A site keeps it during a conflict. */
         private final Map<List<String>, Long> lastCommits = new HashMap<>();
+
+        /** By site and origin, the offsets at the restarts after deletions. A participant of a conflict keeps those too. */
+        private final Map<List<String>, Set<Long>> offsetsAtRestarts = new HashMap<>();
 
         /** Where the group has restarted without offsets since the last cut ended, or null. */
         private @Nullable SimulatedSite restartSite;
@@ -119,6 +123,9 @@ class DeletionSimulationTest {
                 // The restart after a deletion is a reset of all partitions.
                 processedOffsets.clear();
                 restartSite = site;
+                mesh.sites.forEach(other -> ORIGINS.forEach(origin -> offsetsAtRestarts
+                        .computeIfAbsent(List.of(other.name, origin), unused -> new HashSet<>())
+                        .add(other.fetchPosition(GROUP, origin))));
             }
             deletedSites.removeIf(deleted -> mesh.isConnected(site, deleted));
             lastSite = site;
@@ -203,7 +210,10 @@ class DeletionSimulationTest {
             for (String origin : ORIGINS) {
                 long position = site.fetchPosition(GROUP, origin);
                 boolean conflict = site.hasConflict(GROUP, origin);
-                if (conflict && position == lastCommits.getOrDefault(List.of(site.name, origin), -1L)) {
+                List<String> key = List.of(site.name, origin);
+                if ((conflict && position == lastCommits.getOrDefault(key, -1L))
+                        || (isParticipant(site)
+                                && offsetsAtRestarts.getOrDefault(key, Set.of()).contains(position))) {
                     continue;
                 }
                 boolean mayRepeat = (position < 0 && deletedSites.contains(site)) || conflict;
@@ -213,6 +223,15 @@ class DeletionSimulationTest {
                                 mayRepeat ? 0 : lastOffsets.getOrDefault(origin, 0L),
                                 processedOffsets.getOrDefault(origin, 0L));
             }
+        }
+
+        private static boolean isParticipant(SimulatedSite site) {
+            return site
+                    .queryShards(
+                            site.name,
+                            PositionsRequest.newBuilder().setGroup(GROUP).build())
+                    .stream()
+                    .anyMatch(summary -> summary.getConflictSitesList().contains(site.name));
         }
 
         private SimulatedSite drawSite() {

@@ -243,8 +243,7 @@ class GatewayStartTest extends PositionScenario {
         mesh.advanceSeconds(5);
         query.setGroup("shipping").getTopicsBuilder(0).setPartitions(0, 1);
 
-        assertThat(fetchStart().getCommittedOffset()).isEqualTo(-1);
-        assertThat(fetchStart().getLatestOffset()).isPositive();
+        assertThat(fetchStart().getCommittedOffset()).isEqualTo(1_000 + harbor.getShift(ORIGIN));
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.sitemirror.worker.position.core;
 
+import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.position.core.Position.Flag;
 import io.sitemirror.worker.position.core.Position.State;
 import java.util.List;
@@ -100,6 +101,29 @@ final class CheckpointRules {
                 CommitRules.exportOffset(
                         update, position, Version.of(update.site, position.lineage), position.recordTimestampMs);
             }
+        }
+    }
+
+    /** Has the effect on the position of a consumer that commits the translation which it has fetched. */
+    static void adoptTranslation(GroupUpdate update, Position position) {
+        if (position.hasTranslation()) {
+            // A fallback with a later lineage would replace the commit.
+            Lineage lineage = position.lineage.join(Selection.joinLineages(Selection.filter(
+                    position.listVersions(), own -> own.site().equals(update.site) && own.fallback())));
+            CommitRules.setPendingCommit(
+                    update,
+                    position,
+                    new PendingCommit(
+                            Version.of(update.site, lineage),
+                            PendingCommit.Kind.ADVANCE,
+                            position.offset,
+                            OriginPosition.UNKNOWN_EPOCH,
+                            position.findMetadata(),
+                            position.recordTimestampMs,
+                            false));
+            position.state = State.COMMITTED;
+            position.clampedEndOffset = position.unclamped == null ? 0 : position.unclamped.offset();
+            position.clearFlags(Flag.CONFIRMED, Flag.REACHED, Flag.REFRESH_DUE);
         }
     }
 

@@ -32,6 +32,7 @@ final class CheckpointSelector {
     private final Position position;
     private final LogView log;
     private final String site;
+    private final boolean ignoresVersions;
     private final Selection selection;
     private final List<Version> versions;
     private final List<Checkpoint> candidates;
@@ -43,7 +44,9 @@ final class CheckpointSelector {
         this.position = position;
         this.log = log;
         site = group.settings.site();
-        selection = Selection.of(listAcceptedVersions(group, position, log), group.settings);
+        List<Version> accepted = listAcceptedVersions(group, position, log);
+        ignoresVersions = accepted.size() < position.listVersions().size();
+        selection = Selection.of(accepted, group.settings, group.conflictSites);
         versions = selection.listCandidates(site);
         candidates = new ArrayList<>(position.listCheckpoints(versions));
         Checkpoint converted = position.findConvertedCheckpoint(site);
@@ -71,6 +74,39 @@ final class CheckpointSelector {
 
     boolean hasCandidates() {
         return !candidates.isEmpty();
+    }
+
+    /** Returns whether the group has a position in the partition that {@link #listAcceptedVersions} omits. */
+    boolean ignoresVersions() {
+        return ignoresVersions;
+    }
+
+    /** Returns whether a current checkpoint is a commit of a site whose last run began after this site's. */
+    boolean followsLaterRun() {
+        return candidates.stream()
+                .anyMatch(
+                        candidate -> !candidate.version().seed() && group.facts.hasLaterRun(candidate.getSite(), site));
+    }
+
+    /**
+     * Returns whether the committed translation must become this site's own commit, because {@code accepted}, the result of
+     * {@link #selectTranslation}, would undo it. In a conflict, the other sites also need it to find the lowest position.
+     */
+    boolean needsAdoption(Translation accepted) {
+        if (selection.isIndependent()
+                || position.lineage.generation() < accepted.lineage().generation()
+                || position.lineage.lacksRewind(accepted.lineage())) {
+            return false;
+        }
+        LocalPosition.Kind kind = accepted.local().kind();
+        boolean lowers = position.hasFlag(Flag.REACHED)
+                && accepted.local().offset() < position.offset
+                && (accepted.checkpoint() == null
+                        || kind == LocalPosition.Kind.EXACT
+                        || kind == LocalPosition.Kind.RAISED);
+        return lowers
+                || accepted.lineage().lacksRewind(position.lineage)
+                || (group.conflictSites.contains(site) && versions.stream().allMatch(Version::fallback));
     }
 
     boolean isIndependent() {
@@ -139,26 +175,30 @@ final class CheckpointSelector {
     }
 
     /**
-     * An owner takes no other site's position in a partition that the group has read there, and the origin of a one-way flow
-     * none of its target's, unless an operator has moved the group back.
+     * A site in a conflict takes no other site's position. Neither does an owner, nor the origin of a one-way flow from its
+     * target, unless an operator has moved the group there. A log end for {@code groups.latest} is no site's position.
      */
     static List<Version> listAcceptedVersions(Group group, Position position, LogView log) {
         GroupSettings settings = group.settings;
         String site = settings.site();
         List<Version> all = position.listVersions();
-        if (!settings.protectsOffsets()
-                || position.hasFlag(Flag.MOVE_ACCEPTED)
-                || !(group.local.runTopics.contains(position.partition.topic())
-                        || all.stream().anyMatch(version -> version.site().equals(site)))) {
-            return all;
+        boolean protects = settings.protectsOffsets() && !group.local.moveAccepted;
+        if (protects && site.equals(settings.owner())) {
+            return Selection.filter(all, version -> version.site().equals(site) || isLatestSeed(version));
         }
-        if (site.equals(settings.owner())) {
-            return Selection.filter(all, version -> version.site().equals(site));
+        if (group.conflictSites.contains(site) && !Selection.of(all, settings).isIndependent()) {
+            return Selection.filter(
+                    all, version -> (version.site().equals(site) && !version.fallback()) || isLatestSeed(version));
         }
-        TopicView topic = log.findTopic();
+        TopicView topic = protects ? log.findTopic() : null;
         return topic != null && topic.originSite().equals(site)
-                ? Selection.filter(all, version -> !settings.oneWayTargets().contains(version.site()))
+                ? Selection.filter(
+                        all, version -> !settings.oneWayTargets().contains(version.site()) || isLatestSeed(version))
                 : all;
+    }
+
+    private static boolean isLatestSeed(Version version) {
+        return version.seed() && version.fallback();
     }
 
     /** The starts of superseded checkpoints are included, so that this site's next checkpoint replaces its former one. */
@@ -244,7 +284,9 @@ final class CheckpointSelector {
                 position.getReachedOffset() != Position.NO_OFFSET);
     }
 
-    private @Nullable Translation translateSeed() {
+    /** Returns the log start, or null while a lookup is pending. */
+    @Nullable
+    Translation translateSeed() {
         Progress start = Progress.createStart(Objects.requireNonNull(log.findTopic()), site);
         LocalPosition local = log.toLocal(start, Position.NO_OFFSET, 0);
         return local == null

@@ -15,7 +15,7 @@ public final class CommandRules {
             return false;
         }
         List<Version> accepted = CheckpointSelector.listAcceptedVersions(group, position, log);
-        Selection selection = Selection.of(position.listVersions(), group.settings);
+        Selection selection = group.selectVersions(position);
         Checkpoint own = position.findConvertedCheckpoint(group.settings.site());
         return !selection.isIndependent()
                 && position.listCheckpoints(selection.winners()).stream()
@@ -52,14 +52,15 @@ public final class CommandRules {
             group.facts = group.facts.acknowledgeDeletions();
             update.requireFactsStore();
         }
-        update.changePositions(null, position -> {
-            Selection selection = update.select(position);
-            if (selection.isConflict() && command.resolvesConflicts()) {
-                resolveConflict(update, position, selection, command.timeMs());
-            } else if (!selection.isIndependent() && update.settings.protectsOffsets()) {
-                position.setFlag(Flag.MOVE_ACCEPTED, true);
-            }
-        });
+        update.local.moveAccepted = update.settings.protectsOffsets();
+        if (command.resolvesConflicts()) {
+            update.changePositions(null, position -> {
+                Selection selection = update.select(position);
+                if (selection.isConflict()) {
+                    resolveConflict(update, position, selection, command.timeMs());
+                }
+            });
+        }
     }
 
     static void applySeeds(GroupUpdate update, GroupEvent.SeedCommand command) {

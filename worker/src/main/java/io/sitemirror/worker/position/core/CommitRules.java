@@ -171,8 +171,12 @@ final class CommitRules {
         }
 
         RemovalRules.acknowledgeDeletions(update, position.partition);
+        // No translation replaces the last commit of a protected site, so only a pause shows that its run has ended.
+        boolean continuesRun = position.hasOwnCommit()
+                && (!update.settings.protectsOffsets()
+                        || hasRecentCommit(position.lastCommitTimeMs, update.settings, commit.timeMs()));
         if (group.facts.isOutlasted(update.site)
-                || (local.movedAway && local.memberTopics.isEmpty() && !position.hasOwnCommit())) {
+                || (local.movedAway && local.memberTopics.isEmpty() && !continuesRun)) {
             group.facts = group.facts.startRun(update.site);
         }
         local.hasRemovals = false;
@@ -318,8 +322,10 @@ final class CommitRules {
                     .withBaseRewinds(VersionVector.EMPTY.raiseCounter(
                             site, lineage.rewinds().getCounter(site)));
         }
-        if (!selection.isIndependent() && position.hasOwnCommit()) {
-            Version timedOut = OverlapRules.checkOverlap(update, position, selection, commit);
+        // Each busy position declares a conflict itself, which then outlasts the deletion of the others' topics.
+        Selection ownSelection = Selection.of(position.listVersions(), update.settings);
+        if (!ownSelection.isIndependent() && position.hasOwnCommit()) {
+            Version timedOut = OverlapRules.checkOverlap(update, position, ownSelection, commit);
             if (timedOut != null) {
                 return timedOut;
             }
@@ -384,7 +390,6 @@ final class CommitRules {
                 Flag.UNVERIFIED,
                 Flag.UNEXPLAINED_REWIND,
                 Flag.UNFETCHED,
-                Flag.RESTORED_UNDER_MEMBERS,
-                Flag.MOVE_ACCEPTED);
+                Flag.RESTORED_UNDER_MEMBERS);
     }
 }

@@ -32,6 +32,7 @@ public final class FastPath {
         if (topic != null
                 && topic.localId().equals(position.topicId)
                 && group.settings.included()
+                && group.conflictSites.isEmpty()
                 && CheckpointSelector.listAcceptedVersions(group, position, log).size()
                         == position.listVersions().size()
                 && position.lineage.generation() == group.facts.generation()
@@ -323,7 +324,7 @@ public final class FastPath {
                 && !group.hasPendingDeletion
                 && !facts.isOutlasted(group.settings.site())
                 && group.uncheckedRemovalCount == 0
-                && !(local.hasRemovals || local.movedAway || local.subscriptionCompacted)
+                && !(local.hasRemovals || local.movedAway || local.moveAccepted || local.subscriptionCompacted)
                 && local.membersUnconfirmedUntilMs == 0
                 && (local.memberTopics.isEmpty() || facts.traits().contains(GroupFacts.Trait.SUBSCRIBES))
                 && (commit.leaderEpoch < 0 || facts.traits().contains(GroupFacts.Trait.COMMITS_EPOCHS));

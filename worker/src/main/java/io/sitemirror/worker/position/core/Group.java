@@ -3,7 +3,10 @@ package io.sitemirror.worker.position.core;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.position.core.Position.Flag;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +34,12 @@ public class Group {
 
     /** The result of {@link GroupFacts#hasPendingDeletion}, which allocates. */
     boolean hasPendingDeletion;
+
+    /** The sorted participants of the conflicts of all positions, as of the last event. They apply to every position. */
+    List<String> conflictSites = List.of();
+
+    /** By site, the number of positions whose own versions show it in a conflict. Immutable, because most groups share it. */
+    private Map<String, Integer> conflictCounts = Map.of();
 
     int offsetCount;
     int seedCount;
@@ -106,6 +115,41 @@ public class Group {
                 .filter(table::hasRow)
                 .mapToObj(table::readRow)
                 .toList();
+    }
+
+    /** Returns the current versions of {@code position}, also if only other positions show the group's conflict. */
+    public final Selection selectVersions(Position position) {
+        return Selection.of(position.listVersions(), settings, conflictSites);
+    }
+
+    /** Adds {@code count} for each participant of the conflict that {@code versions}, those of one position, show. */
+    final void countConflict(List<Version> versions, int count) {
+        Selection selection = Selection.of(versions, settings);
+        if (selection.isConflict() && selection.participants().size() > 1) {
+            Map<String, Integer> counts = new HashMap<>(conflictCounts);
+            selection.participants().forEach(site -> counts.merge(site, count, Integer::sum));
+            counts.values().removeIf(sum -> sum == 0);
+            conflictCounts = Map.copyOf(counts);
+        }
+    }
+
+    /** Updates {@link #conflictSites}, and returns whether they have changed. */
+    final boolean updateConflictSites() {
+        List<String> former = conflictSites;
+        conflictSites = conflictCounts.isEmpty()
+                ? List.of()
+                : conflictCounts.keySet().stream().sorted().toList();
+        return !conflictSites.equals(former);
+    }
+
+    /** An owner decides conflicts, so they are counted again. */
+    final void changeSettings(GroupSettings newSettings) {
+        boolean ownerChanged = !Objects.equals(settings.owner(), newSettings.owner());
+        settings = newSettings;
+        if (ownerChanged) {
+            conflictCounts = Map.of();
+            readPositions().forEach(position -> countConflict(position.listVersions(), 1));
+        }
     }
 
     /** Returns the argument of {@link GroupEvent.Stored} for the current state. */

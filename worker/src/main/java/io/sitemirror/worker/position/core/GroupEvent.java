@@ -153,6 +153,9 @@ public sealed interface GroupEvent {
     /** The committed offset is one of a deleted copy, so a translation may replace it. */
     record CommitOutdated(TopicPartition partition) implements PositionEvent {}
 
+    /** The site no longer accepts the source of its translation, which therefore becomes its own commit. */
+    record TranslationAdopted(TopicPartition partition) implements PositionEvent {}
+
     /** After the commit at {@code recordOffset}, record filters had stored a replay up to {@code replayEndOffset}, or 0. */
     record ReplayChecked(TopicPartition partition, long recordOffset, long replayEndOffset, long timeMs)
             implements PositionEvent {}

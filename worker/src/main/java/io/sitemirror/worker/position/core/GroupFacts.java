@@ -1,6 +1,7 @@
 package io.sitemirror.worker.position.core;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -157,6 +158,13 @@ public record GroupFacts(
     /** Returns whether the last run at {@code site} began after that at {@code otherSite}. */
     boolean hasLaterRun(String site, String otherSite) {
         return runs.getCounter(site) / 2 > runs.getCounter(otherSite) / 2;
+    }
+
+    /** Returns the sites at which a run has begun since {@code former}. */
+    List<String> listNewRuns(GroupFacts former) {
+        return runs.counters().keySet().stream()
+                .filter(site -> runs.getCounter(site) / 2 != former.runs.getCounter(site) / 2)
+                .toList();
     }
 
     /** Returns whether the last run at {@code site} has ended, and an earlier one of another site has gone on. */

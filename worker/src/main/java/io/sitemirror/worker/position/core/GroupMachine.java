@@ -1,7 +1,6 @@
 package io.sitemirror.worker.position.core;
 
 import io.sitemirror.worker.position.core.Position.Flag;
-import java.util.stream.IntStream;
 
 /**
  * The only writer of a {@link Group}, in service and in recovery. The states of a position's offset are:
@@ -55,7 +54,9 @@ public final class GroupMachine {
             omittedChanges = GroupListener.PLAN | GroupListener.CHECK_TOPIC;
         } else if (event instanceof GroupEvent.TranslationConfirmed confirmed) {
             TranslationRules.confirmTranslation(update, position, confirmed.translation());
-            omittedChanges = GroupListener.PLAN;
+            // A seed beside checkpoints can be a temporary substitute for their translation.
+            boolean substitute = confirmed.translation().checkpoint() == null && !position.checkpoints.isEmpty();
+            omittedChanges = substitute ? 0 : GroupListener.PLAN;
         } else if (event instanceof GroupEvent.Removed removed) {
             RemovalRules.applyRemoval(update, position, removed.recordOffset(), removed.timestampMs());
         } else if (event instanceof GroupEvent.Reread reread) {
@@ -89,6 +90,8 @@ public final class GroupMachine {
                     Math.min(position.clampedEndOffset, lowered.end().offset());
         } else if (event instanceof GroupEvent.CommitOutdated) {
             TranslationRules.markOutdated(position);
+        } else if (event instanceof GroupEvent.TranslationAdopted) {
+            CheckpointRules.adoptTranslation(update, position);
         } else if (event instanceof GroupEvent.ReplayChecked checked) {
             CommandRules.applyReplayCheck(update, position, checked);
         } else if (event instanceof GroupEvent.ResetCommand command) {
@@ -147,9 +150,8 @@ public final class GroupMachine {
         } else if (event instanceof GroupEvent.SettingsChanged changed) {
             // The group has missed the topics that appeared while it was excluded.
             update.local.seeded &= changed.settings().included();
-            group.settings = changed.settings();
-            IntStream.range(0, group.getIndexLimit()).forEach(index -> group.table.setLeadingSlot(index, -1));
-            update.notifyPositions(GroupListener.PLAN | GroupListener.EXPORT | GroupListener.CONVERT);
+            group.changeSettings(changed.settings());
+            update.invalidatePositions(GroupListener.EXPORT);
             update.addGroupChanges(GroupListener.EXPORT | GroupListener.SEED);
         } else {
             throw new IllegalArgumentException("Unknown event: " + event);

@@ -1,6 +1,7 @@
 package io.sitemirror.worker.position.core;
 
 import io.sitemirror.worker.position.core.Position.Flag;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -53,7 +54,7 @@ final class GroupUpdate {
     }
 
     Selection select(Position position) {
-        return Selection.of(position.listVersions(), settings);
+        return group.selectVersions(position);
     }
 
     /** Withholds the exports and translations of {@code position} until its next state is durable. */
@@ -98,6 +99,12 @@ final class GroupUpdate {
                 .forEach(index -> listener.onChange(group, index, changes));
     }
 
+    /** Plans all positions again, without the fast path, because other versions may now be current. */
+    void invalidatePositions(int addedChanges) {
+        IntStream.range(0, group.getIndexLimit()).forEach(index -> group.table.setLeadingSlot(index, -1));
+        notifyPositions(GroupListener.PLAN | GroupListener.CONVERT | addedChanges);
+    }
+
     void write(Position position) {
         write(position, 0, 0);
     }
@@ -114,6 +121,7 @@ final class GroupUpdate {
         }
         countFlags(former, -1);
         countFlags(position, 1);
+        countConflicts(former, position);
         int changes = (findChanges(former, position) | addedChanges) & ~omittedChanges;
         if (changes != 0) {
             listener.onChange(group, index, changes);
@@ -140,8 +148,12 @@ final class GroupUpdate {
                 notifyPositions(GroupListener.PLAN);
             }
             groupChanges |= GroupListener.SEED;
+            facts.listNewRuns(formerFacts).forEach(runSite -> OverlapRules.recordRun(this, runSite));
         } else {
             group.facts = formerFacts;
+        }
+        if (group.updateConflictSites() || local.moveAccepted != formerLocal.moveAccepted) {
+            invalidatePositions(0);
         }
         if (formerUncheckedCount > 0 && group.uncheckedRemovalCount == 0) {
             notifyPositions(GroupListener.PLAN);
@@ -163,6 +175,15 @@ final class GroupUpdate {
         group.offsetCount += position.hasOffset() ? count : 0;
         group.seedCount += position.hasFlag(Flag.SEEDED) ? count : 0;
         group.speculativeSeedCount += position.hasFlag(Flag.SEED_SPECULATIVE) ? count : 0;
+    }
+
+    private void countConflicts(Position former, Position position) {
+        List<Version> formerVersions = former.listVersions();
+        List<Version> versions = position.listVersions();
+        if (!versions.equals(formerVersions)) {
+            group.countConflict(formerVersions, -1);
+            group.countConflict(versions, 1);
+        }
     }
 
     private int findChanges(Position former, Position position) {

@@ -41,6 +41,12 @@ public final class LocalFacts {
     /** Whether an offset was removed since the last commit. */
     public boolean hasRemovals;
 
+    /** Whether an operator has moved the group to this protected site, and it has run at no site since. */
+    public boolean moveAccepted;
+
+    /** The first offset in {@code __consumer_offsets} after another site began a later run than this one, or 0. */
+    public long laterRunRecordOffset;
+
     public @Nullable OverriddenRewind overriddenRewind;
 
     /** A rewind of {@code site} that a local consumer has outlasted. */
@@ -58,6 +64,8 @@ public final class LocalFacts {
         copy.movedAway = movedAway;
         copy.seeded = seeded;
         copy.hasRemovals = hasRemovals;
+        copy.moveAccepted = moveAccepted;
+        copy.laterRunRecordOffset = laterRunRecordOffset;
         copy.overriddenRewind = overriddenRewind;
         return copy;
     }
@@ -83,6 +91,8 @@ public final class LocalFacts {
             movedAway,
             seeded,
             hasRemovals,
+            moveAccepted,
+            laterRunRecordOffset,
             overriddenRewind
         };
     }

@@ -86,10 +86,11 @@ final class MemberRules {
         }
     }
 
-    /** Members read whole topics, so each commit shows one topic of a compacted subscription. */
+    /** A commit ends a move. Members read whole topics, so it also shows one topic of a compacted subscription. */
     static void recordCommit(GroupUpdate update, Position position) {
         Group group = update.group;
         LocalFacts local = update.local;
+        local.moveAccepted = false;
         if (local.subscriptionCompacted) {
             group.facts = group.facts.addSubscription(Set.of(position.partition.topic()), Set.of());
         } else if (!local.memberTopics.isEmpty() && !group.facts.traits().contains(GroupFacts.Trait.SUBSCRIBES)) {

@@ -5,6 +5,7 @@ import io.sitemirror.worker.offsetsync.LocalPosition;
 import io.sitemirror.worker.position.core.Position.Flag;
 import java.util.Comparator;
 import java.util.Objects;
+import java.util.Set;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +24,7 @@ public final class OffsetPlanner {
         }
         if (position.hasOffset()
                 && position.lineage.generation() < group.facts.generation()
-                && position.checkpoints.isEmpty()) {
+                && CheckpointSelector.listAcceptedVersions(group, position, log).isEmpty()) {
             return isActive(group, index, log) ? createActivityWait(group, index, log, "") : new OffsetPlan.Delete();
         }
         if (!position.hasOffset()) {
@@ -43,14 +44,22 @@ public final class OffsetPlanner {
         if (selector.keepsLocalOffset()) {
             return new OffsetPlan.Keep(TranslationState.LOCAL, site, null);
         }
-        if (!selector.hasCandidates() && !position.hasFlag(Flag.SEEDED)) {
+        if (!selector.hasCandidates() && !position.hasFlag(Flag.SEEDED) && !selector.ignoresVersions()) {
             return NOTHING;
         }
         String source = selector.getSource();
         if (log.findTopic() == null) {
             return new OffsetPlan.Keep(TranslationState.NO_PARTITION, source, null);
         }
-        if (!mayWrite(group, index, log)) {
+        if (selector.ignoresVersions() && position.hasTranslation()) {
+            // Running consumers do not delay this, because their start is judged by the site's own checkpoint.
+            Translation accepted = selector.selectTranslation();
+            if (accepted != null && selector.needsAdoption(accepted)) {
+                return new OffsetPlan.Prepare(new GroupEvent.TranslationAdopted(position.partition), source);
+            }
+        }
+        boolean awaitsDiscovery = mayBeUndiscovered(group, position, log) && selector.followsLaterRun();
+        if (!mayWrite(group, index, log) || (awaitsDiscovery && position.hasOffset())) {
             return createActivityWait(group, index, log, source);
         }
         if (position.needsReplayCheck()) {
@@ -58,7 +67,7 @@ public final class OffsetPlanner {
         }
         Uuid topicId = log.findTopicId();
         // The lookup runs beside the topic check.
-        Translation translation = selector.selectTranslation();
+        Translation translation = awaitsDiscovery ? selector.translateSeed() : selector.selectTranslation();
         if (topicId != null && !topicId.equals(position.topicId)) {
             return new OffsetPlan.Prepare(new GroupEvent.TopicChecked(position.partition, topicId), source);
         }
@@ -95,6 +104,16 @@ public final class OffsetPlanner {
         LocalFacts local = group.local;
         return local.memberTopics.contains(group.getPartition(index).topic())
                 && !(local.movedAway && timeMs < local.membersUnconfirmedUntilMs);
+    }
+
+    /** Members can subscribe to a new topic at their next metadata refresh, and would then pass what a trial has read of it. */
+    private static boolean mayBeUndiscovered(Group group, Position position, LogView log) {
+        Set<String> memberTopics = group.local.memberTopics;
+        return !memberTopics.isEmpty()
+                && !memberTopics.contains(position.partition.topic())
+                && log.getCurrentTimeMs() >= group.local.membersUnconfirmedUntilMs
+                && position.getReachedOffset() == Position.NO_OFFSET
+                && log.getCreationTimeMs() > log.getCurrentTimeMs() - SeedSelector.MAX_DISCOVERY_TIME_MS;
     }
 
     /**

@@ -1,10 +1,14 @@
 package io.sitemirror.worker.position.core;
 
+import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.position.core.Position.Flag;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
 /** Decides what a run means that overlaps another site's: an override of its rewind or its further commits, or a conflict. */
@@ -18,7 +22,8 @@ final class OverlapRules {
         if (rewind == null) {
             position.clearFlags(Flag.DELETED_ELSEWHERE);
         }
-        boolean outlasted = rewind == null && isOvertaken(update, position, selection, false);
+        boolean outlasted =
+                !listOvertakingSites(update, position, selection, false).isEmpty();
         if (rewind == null && position.overlap == null && !outlasted) {
             return null;
         }
@@ -32,7 +37,8 @@ final class OverlapRules {
         Overlap overlap = position.overlap == null ? Overlap.start(timeMs) : position.overlap.addLocalAdvance();
         List<String> independentSites = overlap.listIndependentSites(maxOverlapMs);
         boolean timedOut = timeMs - overlap.remoteChangeMs() >= maxOverlapMs;
-        boolean overtaken = outlasted || (timedOut && isOvertaken(update, position, selection, true));
+        List<String> overtakingSites = listOvertakingSites(update, position, selection, timedOut);
+        boolean overtaken = !overtakingSites.isEmpty();
         position.overlap = timedOut || overtaken || !independentSites.isEmpty() ? null : overlap;
         if (!independentSites.isEmpty()) {
             return declareConflict(update, position, independentSites, commit.timestampMs());
@@ -40,8 +46,16 @@ final class OverlapRules {
         if (!overtaken && (rewind == null || !timedOut)) {
             return null;
         }
-        update.changePositions(position.partition, idle -> overrideIdlePosition(update, idle, timeMs));
-        if (rewind != null) {
+        // An operator's reset that has timed out is undone below, and only in the partitions that it has changed.
+        List<String> trialSites = rewind != null && !outlasted
+                ? List.of()
+                : Selection.filter(overtakingSites, site -> update.group.facts.hasLaterRun(site, update.site));
+        update.changePositions(
+                position.partition, idle -> overrideIdlePosition(update, idle, trialSites, timedOut, timeMs));
+        if (!trialSites.isEmpty()) {
+            update.local.laterRunRecordOffset = 0;
+        }
+        if (rewind != null && timedOut) {
             update.local.overriddenRewind = new LocalFacts.OverriddenRewind(position.partition, rewind.site(), timeMs);
             update.changePositions(position.partition, idle -> undoRewind(update, idle, rewind, timeMs));
         }
@@ -57,6 +71,7 @@ final class OverlapRules {
                 && !group.facts.isOutlasted(update.site)
                 && group.facts.hasLaterRun(update.site, advance.getSite())
                 && ImportRules.mayBeFurther(own.progress(), advance.progress())
+                && !isReset(group, position, own, advance)
                 && IntStream.range(0, group.getIndexLimit())
                         .noneMatch(index ->
                                 group.hasPosition(index) && OffsetPlanner.hasRunningClient(group, index, timeMs))) {
@@ -64,27 +79,53 @@ final class OverlapRules {
         }
     }
 
+    /** Records that a run has begun at {@code runSite}. It ends a move, and may be a trial beside this site's run. */
+    static void recordRun(GroupUpdate update, String runSite) {
+        Group group = update.group;
+        LocalFacts local = update.local;
+        local.moveAccepted = false;
+        if (runSite.equals(update.site)) {
+            local.laterRunRecordOffset = 0;
+        } else if (local.laterRunRecordOffset == 0 && group.facts.hasLaterRun(runSite, update.site)) {
+            local.laterRunRecordOffset = IntStream.range(0, group.getIndexLimit())
+                    .filter(group::hasPosition)
+                    .mapToLong(index -> group.getRecordOffset(index) + 1)
+                    .reduce(0, Math::max);
+        }
+    }
+
+    /** Returns whether {@code own} has a rewind that {@code other} lacks, and that a consumer's first commit does not explain. */
+    private static boolean isReset(Group group, Position position, Checkpoint own, Checkpoint other) {
+        return other.getLineage().lacksRewind(own.getLineage())
+                && (own.version().baseRewinds() == null
+                        || (group.facts.distinguishesResets()
+                                && position.resetCount > 0
+                                && position.resetCount < CommitRules.MAX_RESET_COUNT));
+    }
+
     /**
-     * Returns whether another site has committed further in a run that this site's has outlasted, which was therefore a trial
-     * and no move. Unless that site has reported so, the overlap must have {@code timedOut}. A run that started on a clamped
+     * Returns the other sites that have committed further in a run that this site's has outlasted, which was therefore a trial
+     * and no move. Unless such a site has reported so, the overlap must have {@code timedOut}. A run that started on a clamped
      * offset is behind because its copy is.
      */
-    private static boolean isOvertaken(GroupUpdate update, Position position, Selection selection, boolean timedOut) {
+    private static List<String> listOvertakingSites(
+            GroupUpdate update, Position position, Selection selection, boolean timedOut) {
         GroupFacts facts = update.group.facts;
         Checkpoint own = position.findCheckpoint(update.site, position.lineage);
-        return own != null
-                && position.hasOwnCommit()
-                && position.unclamped == null
-                && position.clampedEndOffset == 0
-                && position.listCheckpoints(selection.winners()).stream()
-                        .anyMatch(other -> !other.getSite().equals(update.site)
-                                && (timedOut
-                                        || (facts.isOutlasted(other.getSite())
-                                                && facts.hasLaterRun(other.getSite(), update.site)))
-                                && !other.version().isDeleted()
-                                && other.progress().position().leaderEpoch()
-                                        >= own.progress().position().leaderEpoch()
-                                && ImportRules.mayBeFurther(other.progress(), own.progress()));
+        if (own == null || !position.hasOwnCommit() || position.unclamped != null || position.clampedEndOffset != 0) {
+            return List.of();
+        }
+        return position.listCheckpoints(selection.winners()).stream()
+                .filter(other -> !other.getSite().equals(update.site)
+                        && (timedOut
+                                || (facts.isOutlasted(other.getSite())
+                                        && facts.hasLaterRun(other.getSite(), update.site)))
+                        && !other.version().isDeleted()
+                        && other.progress().position().leaderEpoch()
+                                >= own.progress().position().leaderEpoch()
+                        && ImportRules.mayBeFurther(other.progress(), own.progress()))
+                .map(Checkpoint::getSite)
+                .toList();
     }
 
     private static @Nullable Version findMissedRewind(Position position, Selection selection) {
@@ -111,21 +152,73 @@ final class OverlapRules {
         }
     }
 
-    /** Extends an override to a position of the running group whose rewind or further commit arrived about as long ago. */
-    private static void overrideIdlePosition(GroupUpdate update, Position position, long timeMs) {
+    /**
+     * Extends an override to a position in which one of {@code trialSites} has committed. If {@code overlapTimedOut}, it also
+     * covers a running position whose rewind or further commit arrived about as long ago.
+     */
+    private static void overrideIdlePosition(
+            GroupUpdate update, Position position, List<String> trialSites, boolean overlapTimedOut, long timeMs) {
         Selection selection = update.select(position);
-        boolean running = update.isSubscribed(position)
-                || CommitRules.hasRecentCommit(position.lastCommitTimeMs, update.settings, timeMs);
-        if (!position.hasOffset() || !running || selection.isIndependent()) {
+        boolean running = position.hasOffset()
+                && (update.isSubscribed(position)
+                        || CommitRules.hasRecentCommit(position.lastCommitTimeMs, update.settings, timeMs));
+        List<Checkpoint> trials = Selection.filter(
+                position.listCheckpoints(selection.winners()),
+                other -> trialSites.contains(other.getSite())
+                        && !other.version().seed()
+                        && !other.version().isDeleted());
+        if (selection.isIndependent() || (!running && trials.isEmpty())) {
             return;
         }
-        boolean timedOut = position.overlap != null
+        boolean replaced = position.hasTranslation()
+                && position.hasFlag(Flag.REACHED)
+                && position.recordOffset >= update.local.laterRunRecordOffset;
+        if (!trials.isEmpty() && (replaced || (!running && position.getReachedOffset() == Position.NO_OFFSET))) {
+            restoreCheckpoint(update, position, trials, trialSites, timeMs);
+            return;
+        }
+        boolean timedOut = overlapTimedOut
+                && running
+                && position.overlap != null
                 && timeMs - position.overlap.remoteChangeMs() >= update.settings.maxOverlapMs() / 2;
         boolean missedRewind = findMissedRewind(position, selection) != null;
-        if (missedRewind ? timedOut : isOvertaken(update, position, selection, timedOut)) {
+        boolean overtaken = position.hasOwnCommit()
+                ? !listOvertakingSites(update, position, selection, timedOut).isEmpty()
+                : !trials.isEmpty() && !missedRewind && position.unclamped == null;
+        if (overtaken || (missedRewind && timedOut)) {
             CommitRules.exportOffset(update, position, createOverridingVersion(update, position, timeMs), timeMs);
-        } else if (missedRewind && position.overlap == null) {
+        } else if (missedRewind && running && position.overlap == null) {
             position.overlap = Overlap.start(timeMs);
+        }
+    }
+
+    /**
+     * Supersedes {@code trials} where the offset does not show how far production is: with the furthest checkpoint of another
+     * site that no rewind has lowered, or else with the log start.
+     */
+    private static void restoreCheckpoint(
+            GroupUpdate update, Position position, List<Checkpoint> trials, List<String> trialSites, long timeMs) {
+        Comparator<Checkpoint> byOffset = Comparator.comparingLong(
+                checkpoint -> checkpoint.progress().position().offset());
+        Checkpoint trial = Collections.max(trials, byOffset);
+        Uuid topicId = trial.progress().position().topicId();
+        List<Version> others = Selection.filter(
+                position.listVersions(), version -> !trialSites.contains(version.site()) && !version.isDeleted());
+        // Without members and leader epochs, the first commit of every run counts as a rewind.
+        boolean keepsRewinds = update.group.facts.distinguishesResets();
+        Checkpoint restored = position
+                .listCheckpoints(Selection.of(others, update.settings).winners())
+                .stream()
+                .filter(other -> other.progress().position().topicId().equals(topicId)
+                        && !(keepsRewinds && other.getLineage().lacksRewind(trial.getLineage())))
+                .max(byOffset)
+                .orElse(null);
+        if (restored == null) {
+            Progress start = Progress.of(new OriginPosition(topicId, OriginPosition.UNKNOWN_EPOCH, 0));
+            restored = new Checkpoint(trial.version(), start.withGaps(List.of()), "", 0);
+        }
+        if (ImportRules.mayBeFurther(trial.progress(), restored.progress())) {
+            CommandRules.supersedeAll(update, position, restored, timeMs);
         }
     }
 

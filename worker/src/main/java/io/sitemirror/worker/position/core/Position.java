@@ -66,7 +66,7 @@ public final class Position {
         UNFETCHED,
         /** The seeks that record filters store were read after the last commit. */
         REPLAY_CHECKED,
-        /** An operator has moved the group back to its owner, which follows the other sites until its next commit. */
+        /** Set only in stored blocks, where workers of 0.3.0 read it instead of {@link LocalFacts#moveAccepted}. */
         MOVE_ACCEPTED,
         /** The last translation was raised to the log start, and no commit has been converted since. */
         RAISED,
@@ -192,7 +192,9 @@ public final class Position {
 
     /** Returns whether other sites get a start offset from this one, which leaves its own to the reset policy. */
     boolean hasUncommittedSeed() {
-        return state == State.RESET_POLICY && !hasFlag(Flag.SEEDED) && !listVersions().isEmpty();
+        return state == State.RESET_POLICY
+                && !hasFlag(Flag.SEEDED)
+                && !listVersions().isEmpty();
     }
 
     /** Returns the offset that the broker holds, or {@link #NO_OFFSET}. */

@@ -30,7 +30,7 @@ public final class SeedSelector {
     private static final Pattern TRAILING_DIGITS = Pattern.compile("[0-9]+$");
 
     /** The default {@code metadata.max.age.ms}, plus the time for a rebalance and the export of its subscription. */
-    private static final long MAX_DISCOVERY_TIME_MS = 315_000;
+    static final long MAX_DISCOVERY_TIME_MS = 315_000;
 
     private final Group group;
     private final CatalogView catalog;

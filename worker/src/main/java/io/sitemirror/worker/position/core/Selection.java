@@ -38,10 +38,24 @@ public record Selection(List<Version> winners, List<String> participants, boolea
             return new Selection(independent.isEmpty() ? latest : independent, List.of(), !independent.isEmpty());
         }
         List<Version> owned = filter(independent, version -> version.site().equals(settings.owner()));
-        return new Selection(
-                owned.isEmpty() ? independent : owned,
-                independent.stream().map(Version::site).distinct().sorted().toList(),
-                false);
+        return new Selection(owned.isEmpty() ? independent : owned, listSites(independent), false);
+    }
+
+    /**
+     * Like {@link #of(List, GroupSettings)} for a group in which {@code conflictSites} consume independently. Their versions are
+     * independent even if they have one lineage, unless another site has superseded them all.
+     */
+    static Selection of(List<Version> versions, GroupSettings settings, List<String> conflictSites) {
+        Selection selection = of(versions, settings);
+        if (conflictSites.isEmpty()
+                || selection.isIndependent()
+                || conflictSites.stream().noneMatch(selection::includesSite)) {
+            return selection;
+        }
+        List<Version> independent =
+                filter(versions, version -> !version.fallback() && conflictSites.contains(version.site()));
+        List<String> sites = listSites(independent);
+        return sites.size() < 2 ? selection : new Selection(independent, sites, false);
     }
 
     public boolean isIndependent() {
@@ -75,6 +89,10 @@ public record Selection(List<Version> winners, List<String> participants, boolea
             joined = joined.join(version.lineage());
         }
         return joined;
+    }
+
+    private static List<String> listSites(List<Version> versions) {
+        return versions.stream().map(Version::site).distinct().sorted().toList();
     }
 
     private static boolean hasOneLineage(List<Version> versions) {

@@ -9,14 +9,20 @@
  * superseded, and then the lowest of those. Checkpoints can arrive in any order and more than once.
  *
  * <p>A run that begins after another site's, passes it, and stops while that one goes on is a trial. Its site reports that
- * in the group's facts once the earlier run has advanced again, and the next advance of the earlier run supersedes it.
+ * in the group's facts once the earlier run has advanced again, and the next advance of the earlier run supersedes it in
+ * every partition. Only evidence of an operator's reset exempts a run that began with a rewind.
+ *
+ * <p>An owner, the origin of a one-way flow and a participant of a conflict ignore other sites' checkpoints in all
+ * partitions. A conflict's participants are derived from the versions of all positions; a move suspends the protection
+ * until the group runs again. Such a site seeds a position that only others have, and adopts a translation that it has
+ * already committed as its own commit.
  *
  * <p>A checkpoint also carries gaps: origin records before its position that the group has read at no site. They arise
  * when the committing site lacks a lost tail, the end of a former topic or the first records of the origin, or has
  * deleted records that the group had not read. A site that holds such records keeps the group before them until it has
  * read them, retention removes them, or a forward reset passes them. A commit at the origin inherits the gaps that the
- * origin cannot fill. Beyond 16 gaps, the oldest losses are merged. A commit that may have passed deleted records
- * waits for a lookup of the log start: the first one of a run, and each one of a consumer that lags by over 30 to 65 s.
+ * origin cannot fill. Beyond 16 gaps, the oldest losses are merged. Only a lookup of the log start that follows
+ * a commit shows that it has passed no deleted record, so each one waits for that.
  *
  * <p>The committing site may not know of a lost tail. A position beyond a copy's end in a later leader epoch therefore
  * advances only once history IDs, the origin or another copy confirm that this epoch continues the copy.

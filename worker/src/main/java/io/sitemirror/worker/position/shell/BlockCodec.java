@@ -42,7 +42,9 @@ record BlockCodec(List<String> topics, List<VersionEntry> versions, List<Uuid> t
                 .setGroupStartTimeMs(local.startTimeMs)
                 .setGroupSeeded(local.seeded);
         for (TrackedPosition position : block.positions) {
-            stored.addPositions(codec.encodePosition(block.group, position.readPosition(), metadataEncoder)
+            Position content = position.readPosition();
+            content.setFlag(Flag.MOVE_ACCEPTED, local.moveAccepted);
+            stored.addPositions(codec.encodePosition(block.group, content, metadataEncoder)
                     .addAllPipelineHistory(
                             position.pipelineHistory == null ? List.of() : position.pipelineHistory.listValues())
                     .setAmbiguousReplayEndOffset(position.rewoundEndOffset)
@@ -106,6 +108,7 @@ record BlockCodec(List<String> topics, List<VersionEntry> versions, List<Uuid> t
         if (stored.hasState()) {
             position.state = STATES.get(stored.getState());
             position.flags = stored.getFlags();
+            position.setFlag(Flag.MOVE_ACCEPTED, false);
             position.recordTimestampMs = stored.getRecordTimestampMs();
         } else {
             boolean ownRetired = checkpoints.entrySet().stream()

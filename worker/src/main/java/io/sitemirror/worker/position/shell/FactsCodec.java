@@ -91,6 +91,8 @@ final class FactsCodec {
                 .setMovedAway(local.movedAway)
                 .setSeeded(local.seeded)
                 .setHasRemovals(local.hasRemovals)
+                .setMoveAccepted(local.moveAccepted)
+                .setLaterRunRecordOffset(local.laterRunRecordOffset)
                 .setClientLeaderEpoch(group.clientLeaderEpoch)
                 .setRehearsal(group.rehearsal)
                 .addAllUnusedSites(group.unusedSites)
@@ -122,6 +124,8 @@ final class FactsCodec {
         local.movedAway = stored.getMovedAway();
         local.seeded = stored.getSeeded();
         local.hasRemovals = stored.getHasRemovals();
+        local.moveAccepted = stored.getMoveAccepted();
+        local.laterRunRecordOffset = stored.getLaterRunRecordOffset();
         if (stored.hasOverriddenRewind()) {
             StoredGroup.OverriddenRewind rewind = stored.getOverriddenRewind();
             local.overriddenRewind = new LocalFacts.OverriddenRewind(

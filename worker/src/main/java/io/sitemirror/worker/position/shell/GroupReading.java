@@ -312,7 +312,7 @@ final class GroupReading {
 
     private Row readRow(TrackedPosition tracked) {
         Position position = tracked.readPosition();
-        Selection selection = Selection.of(position.listVersions(), tracked.group.getSettings());
+        Selection selection = tracked.group.selectVersions(position);
         List<Checkpoint> checkpoints = position.listCheckpoints(tracked.source);
         // A site has several checkpoints only after concurrent rewinds, or after it has lost its state.
         Checkpoint current = checkpoints.size() > 1 ? findPlannedCheckpoint(tracked, position) : null;

@@ -103,8 +103,7 @@ final class PositionSummary {
     void setState(TrackedPosition position, TranslationState state, String source) {
         changeState(position, state, source);
         Position content = state == TranslationState.NONE ? null : position.readPosition();
-        Selection selection =
-                content == null ? null : Selection.of(content.listVersions(), position.group.getSettings());
+        Selection selection = content == null ? null : position.group.selectVersions(content);
         List<Checkpoint> current = content == null || selection == null || selection.isIndependent()
                 ? List.of()
                 : content.listCheckpoints(selection.winners());

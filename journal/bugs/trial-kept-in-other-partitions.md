@@ -1,0 +1,17 @@
+# A discarded trial stayed in the partitions that production had not committed
+
+**Found by** an independent test of direct clients on real brokers, in 2 of 2 runs. Its review of the code predicted the idle partitions.
+
+**Symptom.** A trial read a new topic before production's pattern had discovered it. The trial was discarded, but production then missed all 50 records of that topic.
+
+**Cause.** The override covered only partitions that production subscribed to or had just committed, and in which it had an own commit. Elsewhere the trial's translation stayed.
+
+**Fix.** The override covers every partition in which the trial's site has a current commit. Where production's offset is intact, it wins. Where a translation has replaced it since the trial began, the furthest checkpoint of another site wins, or else the log start.
+While members may still discover a new topic, for 315 s, it keeps its seed instead of taking a later run's position.
+
+**Cost.** Where production has only had the trial site's earlier checkpoint, which the trial has replaced, it repeats from its own last commit or the log start.
+An aborted move is such a trial, so the simulation's exemption for it now also covers the partitions that the earlier run has not discovered.
+
+**What remains.** A trial is recognized only in a partition in which production advances behind it. If production is caught up, and restarts before it has discovered a new topic, it takes the trial's position there.
+
+**Tests.** `TrialRunTest`, and the episode `TRIAL` of `GroupDecisionSimulationTest`.

@@ -1,0 +1,195 @@
+package io.sitemirror.worker.position;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sitemirror.worker.kafka.group.GroupRecord;
+import java.util.List;
+import java.util.Optional;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Production runs at North. A trial under its ID at East is discarded in every partition, whichever client it uses. */
+class TrialRunTest extends TwoPartitionScenario {
+    private static final TopicPartition NEW_TOPIC = new TopicPartition("harbor.audit", 0);
+
+    private Optional<Integer> leaderEpoch = Optional.of(0);
+    private long productionPosition = 100;
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 9})
+    void trialWithoutMembersAndLeaderEpochsIsDiscarded(int commitCount) {
+        leaderEpoch = Optional.empty();
+        commitPosition(north, IDLE, 50, leaderEpoch);
+        runProduction(6);
+        for (int count = 1; count <= commitCount; count++) {
+            commitPosition(east, BUSY, 800 + count, leaderEpoch);
+            commitPosition(east, IDLE, 800 + count, leaderEpoch);
+            runProduction(1);
+        }
+
+        finishProduction();
+
+        assertPositions(IDLE, 50, 50, 50);
+    }
+
+    /** The trial has fetched its offset before the last translation. */
+    @Test
+    void trialWhoseFirstCommitIsBehindATranslationIsDiscarded() {
+        runProduction(6);
+        commitPosition(east, BUSY, 103);
+        runProduction(1);
+        commitPosition(east, BUSY, 900);
+
+        finishProduction();
+    }
+
+    @Test
+    void trialOfAnAssignConsumerAtTheOwnerIsDiscarded() {
+        configure("groups: {owners: [{pattern: billing, site: east}]}");
+        commitPosition(east, BUSY, 100);
+        mesh.advanceSeconds(10);
+        runProduction(6);
+        commitPosition(east, BUSY, 900);
+
+        runProduction(7);
+        mesh.advanceSeconds(10);
+
+        assertPositions(BUSY, productionPosition, 900, productionPosition);
+    }
+
+    @Test
+    void forwardResetOfAGroupWithLeaderEpochsIsNoTrial() {
+        runProduction(6);
+        commitPosition(east, BUSY, 900, Optional.empty());
+
+        runProduction(10);
+        mesh.advanceSeconds(10);
+
+        assertPositions(BUSY, 900, 900, 900);
+    }
+
+    @Test
+    void trialDoesNotShortenTheOverlapOfAResetInAnotherPartition() {
+        configure("groups: {max-overlap: 60s}");
+        joinGroup(north);
+        commitPosition(north, IDLE, 50);
+        runProduction(2);
+        commitPosition(east, IDLE, 20, Optional.empty());
+        runProduction(10);
+        runMembers(east, 900);
+
+        finishProduction();
+
+        assertPositions(IDLE, 20, 20, 20);
+    }
+
+    @Test
+    void partitionInWhichProductionHasOnlyATranslationKeepsIt() {
+        runMembers(east, 100, 50);
+        joinGroup(north);
+        runProduction(2);
+        runMembers(east, 900, 900);
+
+        finishProduction();
+
+        assertPositions(IDLE, 50, 50, 50);
+    }
+
+    @Test
+    void idlePartitionOfAnAssignConsumerReturnsToItsCommit() {
+        commitPosition(north, IDLE, 50);
+        runProduction(6);
+        commitPosition(east, BUSY, 900);
+        commitPosition(east, IDLE, 900);
+
+        finishProduction();
+
+        assertPositions(IDLE, 50, 50, 50);
+    }
+
+    @Test
+    void partitionThatTheTrialHasNotReadKeepsTheEarlierRunOfItsSite() {
+        commitPosition(east, BUSY, 100);
+        commitPosition(east, IDLE, 50);
+        mesh.advanceSeconds(10);
+        runProduction(6);
+        commitPosition(east, BUSY, 900);
+
+        finishProduction();
+
+        assertPositions(IDLE, 50, 50, 50);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {5, 400})
+    void topicThatProductionHasNotDiscoveredReturnsToTheLogStart(int topicAgeSeconds) {
+        joinGroup(north);
+        runProduction(2);
+        mesh.sites.forEach(site -> SeedingTest.addCopies(site, "audit"));
+        mesh.advanceSeconds(topicAgeSeconds);
+        runTrialInNewTopic();
+
+        finishProduction();
+
+        assertThat(fetchNewTopicPosition(north)).isZero();
+        assertThat(fetchNewTopicPosition(east)).isZero();
+    }
+
+    @Test
+    void topicThatReachesProductionAfterTheTrialStartsAtTheLogStart() {
+        joinGroup(north);
+        runProduction(2);
+        SeedingTest.addCopies(east, "audit");
+        runTrialInNewTopic();
+        finishProduction();
+
+        SeedingTest.addCopies(north, "audit");
+        mesh.advanceSeconds(10);
+
+        assertThat(fetchNewTopicPosition(north)).isZero();
+    }
+
+    @Test
+    void productionThatDiscoversATopicDuringTheTrialFindsItsLogStart() {
+        joinGroup(north);
+        runProduction(2);
+        mesh.sites.forEach(site -> SeedingTest.addCopies(site, "audit"));
+        runTrialInNewTopic();
+        assertThat(fetchNewTopicPosition(north)).isZero();
+
+        // Members that have not subscribed within the time of a discovery do not read the topic.
+        mesh.advanceSeconds(320);
+        assertThat(fetchNewTopicPosition(north)).isEqualTo(50);
+    }
+
+    private void runTrialInNewTopic() {
+        east.coordinator.setSubscribedTopics(GROUP, List.of("north.orders", NEW_TOPIC.topic()));
+        commitPosition(east, BUSY, 900);
+        east.coordinator.commitOffset(
+                GROUP, NEW_TOPIC, new OffsetAndMetadata(50 + east.getShift("harbor"), Optional.of(0), ""));
+        mesh.advanceSeconds(3);
+        leaveGroup(east);
+    }
+
+    private long fetchNewTopicPosition(SimulatedSite site) {
+        GroupRecord.OffsetCommit commit = site.coordinator.fetchOffset(GROUP, NEW_TOPIC);
+        return commit == null ? -1 : commit.offset() - site.getShift("harbor");
+    }
+
+    private void runProduction(int commitCount) {
+        for (int count = 0; count < commitCount; count++) {
+            commitPosition(north, BUSY, ++productionPosition, leaderEpoch);
+            mesh.advanceSeconds(2);
+        }
+    }
+
+    /** Outlasts the trial's activity timeout by two commits, and stops long before {@code groups.max-overlap}. */
+    private void finishProduction() {
+        runProduction(7);
+        leaveGroup(north);
+        assertPositions(BUSY, productionPosition, productionPosition, productionPosition);
+    }
+}
