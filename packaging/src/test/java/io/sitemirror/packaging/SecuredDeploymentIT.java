@@ -107,13 +107,15 @@ class SecuredDeploymentIT extends SecuredSitesTestBase {
         ObjectNode strictConfig = (ObjectNode) JSON.readTree(configText);
         strictConfig.remove("accepted-risks");
         north.writeFile("sitemirror.yaml", strictConfig.toPrettyString());
-        assertThat(north.runCommand(1, "check")).contains("FAILURE flush.messages", "FAILURE Kafka release");
+        assertThat(north.runCommand(1, "check"))
+                .contains("FAILURE flush.messages", "FAILURE Kafka release", "FAILURE readers of copies");
         north.writeFile("sitemirror.yaml", configText);
         assertThat(north.runCommand(0, "check"))
                 .contains(
                         "OK      permissions",
                         "WARNING replication factor",
                         "OK      writers of copies",
+                        "WARNING readers of copies",
                         "OK      hidden topics",
                         "WARNING flush.messages",
                         "OK      unclean election",
@@ -201,6 +203,7 @@ class SecuredDeploymentIT extends SecuredSitesTestBase {
                 .add("few-replicas")
                 .add("power-loss")
                 .add("compacted-commits")
+                .add("readable-copies")
                 .add("skipped-markers");
         ObjectNode sections = config.putObject("sites");
         for (SecuredSite site : configuredSites) {

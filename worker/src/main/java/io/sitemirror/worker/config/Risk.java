@@ -10,6 +10,7 @@ public enum Risk {
     SHORT_RETENTION,
     COMPACTED_COMMITS,
     WRITABLE_COPIES,
+    READABLE_COPIES,
     SKIPPED_MARKERS;
 
     static Risk parse(String text) {

@@ -4,6 +4,7 @@ import io.sitemirror.client.OriginPartition;
 import io.sitemirror.worker.config.MirrorMakerConnector;
 import io.sitemirror.worker.config.NameFilter;
 import io.sitemirror.worker.config.NamePattern;
+import io.sitemirror.worker.config.Risk;
 import io.sitemirror.worker.kafka.group.GroupRecord;
 import io.sitemirror.worker.position.query.GroupMatcher;
 import io.sitemirror.worker.topic.TopicNames;
@@ -72,9 +73,7 @@ final class PermissionCheck {
                 "READ on group prefix",
                 TopicNames.INTERNAL_PREFIX);
         requireMirroredGroups(findings);
-        if (topics.config().replication().syncAcls()) {
-            requireClusterAlter();
-        }
+        requireClusterAlter(findings);
         if (resourcesByMissingPermission.isEmpty() && findTopics(OFFSETS_TOPIC).isEmpty() && isOffsetsTopicAbsent()) {
             findings.addFailure(
                     OFFSETS_TOPIC,
@@ -174,14 +173,24 @@ final class PermissionCheck {
                 .all();
     }
 
-    /** Alter implies the Describe that ACL sync also needs. */
-    private void requireClusterAlter() throws ExecutionException, InterruptedException {
+    /** Alter implies the Describe that ACL sync also needs. A cluster without an authorizer allows it. */
+    private void requireClusterAlter(Findings findings) throws ExecutionException, InterruptedException {
         Set<AclOperation> operations = admin.describeCluster(
                         new DescribeClusterOptions().includeAuthorizedOperations(true))
                 .authorizedOperations()
                 .get();
-        if (operations != null && !operations.contains(AclOperation.ALTER)) {
+        if (operations == null || operations.contains(AclOperation.ALTER)) {
+            return;
+        }
+        if (topics.config().replication().syncAcls()) {
             addMissingPermission("ALTER on cluster", Resource.CLUSTER_NAME);
+        } else {
+            findings.addRisk(
+                    Risk.READABLE_COPIES,
+                    topics.config(),
+                    "readers of copies",
+                    "The workers cannot deny a principal that an origin revokes, so it can still read the records that a copy has by then.",
+                    "Grant the workers Alter on the cluster.");
         }
     }
 
