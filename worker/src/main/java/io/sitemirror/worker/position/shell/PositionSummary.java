@@ -114,7 +114,13 @@ final class PositionSummary {
                         ? findOvertakingSite(position, content, current)
                         : null);
         setRewound(position, content == null ? null : RewoundRanges.updateRewoundEnd(position, content, current));
-        List<String> sites = selection != null && selection.isConflict() ? selection.participants() : List.of();
+        // Without a mirrored topic, no conversion shows that a site's second start follows a recreation.
+        List<String> sites = selection != null
+                        && selection.isConflict()
+                        && (selection.participants().size() > 1
+                                || position.group.owner.getScope().includesPartition(position.partition))
+                ? selection.participants()
+                : List.of();
         if (sites.equals(position.conflictSites)) {
             return;
         }
