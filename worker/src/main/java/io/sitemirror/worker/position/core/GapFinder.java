@@ -69,7 +69,7 @@ final class GapFinder {
             // An idle consumer without a membership that has started at the log start commits like a reset.
             long logStartOffset = log.findLogStartAfterCommit();
             if (offset > logStartOffset) {
-                return logStartOffset < 0 ? null : converted;
+                return logStartOffset < 0 ? null : converted.passFormerTopics();
             }
         }
         // Between two local commits, a consumer may have read the deleted records.
@@ -214,8 +214,13 @@ final class GapFinder {
                         .allMatch(checkpoint -> checkpoint
                                         .getLineage()
                                         .lacksRewind(commit.version().lineage())
-                                && checkpoint.progress().position().offset()
-                                        < converted.position().offset());
+                                && precedes(checkpoint.progress().position(), converted));
+    }
+
+    private static boolean precedes(OriginPosition earlier, Progress later) {
+        return earlier.topicId().equals(later.position().topicId())
+                ? earlier.offset() < later.position().offset()
+                : later.toCommit().findTopicEnd(earlier.topicId()) != null;
     }
 
     /** Looks up the log start if the known one shows no gap after {@code starts}, because it can be 5 s old. */

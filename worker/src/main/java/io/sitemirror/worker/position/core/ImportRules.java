@@ -75,6 +75,16 @@ final class ImportRules {
                         OverlapRules.declareConflict(update, position, List.of(received.getSite()), event.timeMs()),
                         event.timeMs());
             }
+            if (converted != null
+                    && position.pendingCommit == null
+                    && position.resetCount > 0
+                    && lowersUnknownStart(converted, received)) {
+                CommitRules.exportOffset(
+                        update,
+                        position,
+                        CommitRules.createSupersedingVersion(update, position, event.timeMs()),
+                        event.timeMs());
+            }
             if (received.version().isDeleted() && (position.hasFlag(Flag.USED) || ranHere)) {
                 CheckpointRules.adoptDeletedCheckpoint(update, position);
             }
@@ -85,6 +95,22 @@ final class ImportRules {
             }
         }
         update.write(position, changes, 0);
+    }
+
+    /**
+     * Returns whether {@code own} was made to supersede all checkpoints, as by {@code reset-offsets}, and {@code received} is
+     * a further one of a first run that this site did not know then.
+     */
+    private static boolean lowersUnknownStart(Checkpoint own, Checkpoint received) {
+        Version other = received.version();
+        return own.version().baseRewinds() == null
+                && own.version().conflictSites().isEmpty()
+                && own.getLineage().rewinds().getCounter(own.getSite())
+                        > other.lineage().rewinds().getCounter(own.getSite())
+                && own.getLineage().isUnrelated(other.lineage())
+                && !other.fallback()
+                && other.conflictSites().isEmpty()
+                && mayBeFurther(received.progress(), own.progress());
     }
 
     private static boolean isFurthest(Checkpoint own, List<Checkpoint> checkpoints) {
