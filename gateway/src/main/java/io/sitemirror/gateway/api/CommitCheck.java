@@ -72,6 +72,13 @@ final class CommitCheck {
     CompletableFuture<Decision> decideSuccessor(
             PartitionLog log, long position, LocalPosition local, SessionPositions.Entry previous) {
         Decision decision = compareCommits(position, local, previous);
+        if (local.kind() == LocalPosition.Kind.DELETED
+                && decision.advances()
+                && previous.committedOffset() >= 0
+                && previous.committedOffset() < local.offset()) {
+            // The log start would pass the deleted records without the error that a restart must get.
+            return completedFuture(DEFERRED);
+        }
         if (decision.action() != Action.STORE
                 || !decision.advances()
                 || decision.offset() >= previous.committedOffset()) {

@@ -78,6 +78,19 @@ class DeletedPositionTest extends GroupScenario {
     }
 
     @Test
+    void commitOfADeletedPositionLeavesItOutOfRange() throws Exception {
+        site.origin.appendRecords(10);
+        site.origin.deleteRecords(10);
+        site.storeOriginOffset(2, 0);
+        assertThat(commitAsMember(
+                        ORIGIN_PARTITION, fetchCommit(ORIGIN_PARTITION).committedOffset()))
+                .isEqualTo(Errors.NONE);
+
+        assertThat(fetchRecords(reader, fetchCommit(ORIGIN_PARTITION).committedOffset()))
+                .isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
+    }
+
+    @Test
     void endOffsetsAfterAnOutOfRangeErrorIsTheLogEnd() throws Exception {
         fetchRecords(session, DELETED);
 
