@@ -14,12 +14,18 @@ import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.JoinGroupRequest;
+import org.jspecify.annotations.Nullable;
 
 /** Serves the classic group protocol. The group's leader assigns virtual partitions, including placeholders. */
 final class ClassicGroupHandler {
+    private record PendingMember(String groupId, String memberId) {}
+
     private final SessionContext context;
     private final MemberMetadata metadata;
     private final Handover handover;
+
+    /** The coordinator's last answer on this connection, if it has given a member ID that no join has used yet. */
+    private @Nullable PendingMember pendingMember;
 
     ClassicGroupHandler(SessionContext context, Handover handover) {
         this.handover = handover;
@@ -45,8 +51,12 @@ final class ClassicGroupHandler {
         return (body.memberId().isEmpty()
                         ? handover.awaitCommits(body.groupId())
                         : CompletableFuture.<Void>completedFuture(null))
-                .thenCompose(unused -> context.<JoinGroupResponseData>forwardMemberRequest(request, body))
+                .thenCompose(
+                        unused -> context.<JoinGroupResponseData>forwardMemberRequest(request, restorePendingId(body)))
                 .thenApply(response -> {
+                    pendingMember = response.errorCode() == Errors.MEMBER_ID_REQUIRED.code()
+                            ? new PendingMember(body.groupId(), response.memberId())
+                            : null;
                     handover.removeMember(body.groupId(), body.memberId());
                     handover.recordClassicAnswer(
                             body.groupId(), response.memberId(), response.errorCode(), body.sessionTimeoutMs());
@@ -54,6 +64,19 @@ final class ClassicGroupHandler {
                             .forEach(member -> member.setMetadata(metadata.toVirtualSubscription(member.metadata())));
                     return response;
                 });
+    }
+
+    /**
+     * A cooperative librdkafka member commits its lost partitions under the pending ID, and discards that when the commit fails. The
+     * next rebalance would wait for the session timeout of that ID.
+     */
+    private JoinGroupRequestData restorePendingId(JoinGroupRequestData body) {
+        return body.memberId().isEmpty()
+                        && body.groupInstanceId() == null
+                        && pendingMember != null
+                        && pendingMember.groupId().equals(body.groupId())
+                ? body.setMemberId(pendingMember.memberId())
+                : body;
     }
 
     CompletableFuture<SyncGroupResponseData> syncGroup(Request request, SyncGroupRequestData body) {

@@ -130,6 +130,24 @@ class HandoverTest extends GroupScenario {
         assertThat(((JoinGroupResponseData) response).errorCode()).isEqualTo(Errors.UNKNOWN_MEMBER_ID.code());
     }
 
+    /** librdkafka with cooperative-sticky discards the ID when its commit of the lost partitions fails. */
+    @Test
+    void memberThatAbandonsItsPendingIdJoinsWithIt() throws Exception {
+        site.memberError = Errors.NONE;
+        JoinGroupRequestData request =
+                new JoinGroupRequestData().setGroupId("billing").setProtocolType("consumer");
+        JoinGroupResponseData first = callSession(session, request, 5);
+        assertThat(first.errorCode()).isEqualTo(Errors.MEMBER_ID_REQUIRED.code());
+
+        JoinGroupResponseData second = callSession(session, request, 5);
+        assertThat(second.errorCode()).isZero();
+        assertThat(((JoinGroupRequestData) site.requests.get(site.requests.size() - 1)).memberId())
+                .isEqualTo(first.memberId());
+
+        JoinGroupResponseData third = callSession(session, request, 5);
+        assertThat(third.errorCode()).isEqualTo(Errors.MEMBER_ID_REQUIRED.code());
+    }
+
     @Test
     void needsAMemberOfAnEarlierGeneration() throws Exception {
         assertThat(sendHeartbeat("stranger")).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
