@@ -22,6 +22,7 @@ import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.SaslAuthenticateResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,12 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     private static final int MIN_BUDGETED_HEAP_BYTES = 4 << 10;
 
     private static final long HEAP_RETRY_MS = 20;
+
+    /** The wait for a former site's answers to writes. If that site is dark, it adds to its producers' pause. */
+    private static final long DRAIN_TIMEOUT_MS = 2_000;
+
+    /** The time for a producer to read its last response. Its next request to a closed socket would end the connection first. */
+    private static final long LINGER_MS = 200;
 
     /** Once one of these is at the broker, a closed client has no reason to wait for its end, which can take minutes. */
     private static final Set<ApiKeys> BLOCKING_APIS = Set.of(ApiKeys.FETCH, ApiKeys.JOIN_GROUP, ApiKeys.SYNC_GROUP);
@@ -64,6 +71,11 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     private boolean advancing;
     private boolean admitted;
     private boolean confirming;
+    /** Whether the client has sent a write that is answered. */
+    private boolean awaitsAcknowledgements;
+
+    private boolean draining;
+    private boolean lingering;
     /** Whether the client has closed the connection, and all its frames have been queued. */
     private boolean inputEnded;
     /** While the first queued request waits for the heap budget, what it needs; otherwise 0. */
@@ -148,6 +160,21 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         channel.close();
     }
 
+    /** Closes the connection once its writes in flight are answered, because their retries would be stored at the next site too. */
+    void drainConnection() {
+        if (!awaitsAcknowledgements) {
+            channel.close();
+        } else if (!draining) {
+            draining = true;
+            channel.eventLoop().schedule(() -> channel.close(), DRAIN_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+            closeIfDrained();
+        }
+    }
+
+    boolean isDraining() {
+        return draining;
+    }
+
     /** Returns whether the client is authenticated. If that is unknown, its broker is asked, and a refusal closes the connection. */
     private boolean checkAuthentication() {
         if (handler == null || handler.isAuthenticated()) {
@@ -197,6 +224,10 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     }
 
     private void closeIfDrained() {
+        if (draining && !lingering && exchanges.isEmpty()) {
+            lingering = true;
+            channel.eventLoop().schedule(() -> channel.close(), LINGER_MS, TimeUnit.MILLISECONDS);
+        }
         if (inputEnded
                 && queuedFrames.isEmpty()
                 && exchanges.stream()
@@ -208,6 +239,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
     private boolean canStartRequest() {
         if (queuedFrames.isEmpty()
+                || draining
                 || awaitedHeapBytes > 0
                 || completedWriteCount < startedWriteCount
                 || !channel.isOpen()) {
@@ -245,6 +277,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         Frame frame = queuedFrames.remove();
         queuedBytes -= content.readableBytes();
         requestCount++;
+        awaitsAcknowledgements |= request.body() instanceof ProduceRequestData produce && produce.acks() != 0;
         shared.monitor().countRequest(request.getApi(), content.readableBytes());
         CompletableFuture<Reply> reply;
         try {

@@ -23,6 +23,7 @@ import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.AttributeKey;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import io.prometheus.metrics.model.snapshots.Labels;
@@ -49,6 +50,7 @@ public final class EventLoops implements AutoCloseable {
     /** The prefix of the event loops' thread names. */
     public static final String THREAD_NAME = "gateway-io";
 
+    private static final AttributeKey<ClientConnection> CLIENT = AttributeKey.valueOf("sitemirror.client");
     private static final int CONNECT_TIMEOUT_MS = 3_000;
     private static final int PAGE_BYTES = 8 << 10;
     /** Chunks of 16 MiB, so that the largest usual response is pooled. */
@@ -112,16 +114,29 @@ public final class EventLoops implements AutoCloseable {
         return ((InetSocketAddress) binding.channel().localAddress()).getPort();
     }
 
-    /** Closes the connections that were accepted before this call. */
+    /** Closes the connections that were accepted before this call. A producer's first gets the answers to its writes in flight. */
     public void closeClients() {
-        shared.clients().listClients().forEach(Channel::close);
+        shared.clients()
+                .listClients()
+                .forEach(channel -> channel.eventLoop().execute(() -> {
+                    ClientConnection connection = channel.pipeline().get(ClientConnection.class);
+                    if (connection != null) {
+                        connection.drainConnection();
+                    }
+                }));
     }
 
     /** Closes the connections to all other brokers than {@code brokers}, and so those of their clients. */
     public void retainBrokers(Collection<HostPort> brokers) {
         brokerChannels.forEach((address, channels) -> {
             if (!brokers.contains(address)) {
-                channels.close();
+                channels.forEach(channel -> channel.eventLoop().execute(() -> {
+                    // A draining connection is one of the former site, and closes by itself.
+                    ClientConnection client = channel.attr(CLIENT).get();
+                    if (client == null || !client.isDraining()) {
+                        channel.close();
+                    }
+                }));
             }
         });
     }
@@ -233,6 +248,7 @@ public final class EventLoops implements AutoCloseable {
         private CompletableFuture<BrokerChannel> openChannel(
                 HostPort name, InetSocketAddress address, @Nullable TlsContext tls, Runnable onRequestLost) {
             Channel broker = Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
+            broker.attr(CLIENT).set(channel.pipeline().get(ClientConnection.class));
             BrokerConnection connection = new BrokerConnection(broker, onRequestLost);
             configureChannel(
                     broker, tls, address, new FrameDecoder(responseBudget, Limits.MAX_RESPONSE_BYTES), connection);

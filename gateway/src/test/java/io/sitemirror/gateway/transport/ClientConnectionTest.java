@@ -133,6 +133,40 @@ class ClientConnectionTest {
     }
 
     @Test
+    void switchAnswersTheWriteInFlightAndStartsNoOther() throws Exception {
+        listen(Limits.DEFAULT);
+        CompletableFuture<Void> stored = new CompletableFuture<>();
+        responder = request ->
+                stored.thenApplyAsync(unused -> request.createReply(new ProduceResponseData()), loopExecutor);
+        try (RawClient client = RawClient.connect(port)) {
+            client.writeBytes(client.encodeRequest(new ProduceRequestData().setAcks((short) -1), 9));
+            await().until(() -> startedCount.get() == 1);
+            loops.closeClients();
+            CompletableFuture.runAsync(() -> {}, loopExecutor).get();
+            stored.complete(null);
+
+            assertThat(client.readResponse(ProduceResponseData.class).responses())
+                    .isEmpty();
+            client.writeBytes(client.encodeRequest(new ProduceRequestData().setAcks((short) -1), 9));
+            await().until(() -> closedCount.get() == 1);
+        }
+        assertThat(startedCount).hasValue(1);
+    }
+
+    @Test
+    void switchClosesAConnectionWhoseWriteIsNeverAnswered() throws Exception {
+        listen(Limits.DEFAULT);
+        responder = request -> new CompletableFuture<>();
+        try (RawClient client = RawClient.connect(port)) {
+            client.writeBytes(client.encodeRequest(new ProduceRequestData().setAcks((short) -1), 9));
+            await().until(() -> startedCount.get() == 1);
+            loops.closeClients();
+
+            assertThat(client.awaitClose()).isZero();
+        }
+    }
+
+    @Test
     void closeOfAClientDoesNotWaitForItsJoin() throws Exception {
         listen(Limits.DEFAULT);
         responder = request -> new CompletableFuture<>();

@@ -1,0 +1,15 @@
+# A planned switch stores the writes in flight twice
+
+Fixed while the former site answers. **Found by** benchmarks, and by an independent model's history check.
+
+**Symptom.** A few writes per switch were stored at both sites, even with idempotence.
+
+**Cause.** The gateway closed all connections at once, so producers retried writes that the former site had stored.
+
+**Fix.** A producer's connection starts no further request, and closes 200 ms after its last answer, or after 2 s.
+
+For a site that does not answer, no fix exists. It has stored the write or not, and the gateway and all other sites see the same in both histories. Dropping the retry would lose the write in one of them.
+
+**Test.** `ClientConnectionTest.switchAnswersTheWriteInFlightAndStartsNoOther`.
+
+**Cost.** A producer pauses for up to 200 ms longer at a switch, and for 2 s if the former site is silent.
