@@ -6,8 +6,8 @@ Fixed. **Found by** an independent test of the gateway.
 
 **Cause.** The group's first site exports the log end as a seed, but has no offset itself. A group that has run elsewhere got the log start wherever it lacked an offset.
 
-**Fix.** The workers name that seed's local offset, and it replaces the log start. It also applies to an origin in which such a group has only been idle.
+**Fix.** The first site now commits that seed too, which also fixes the skip of a direct failback. A first fix sent the seed to the gateway in a field of its own, and was removed when this one replaced it.
 
-**Test.** `GatewayStartTest.namesTheLogEndAtWhichALatestGroupBegan`, and `OffsetFetchHandlerTest.latestGroupReturnsToTheLogEndAtWhichItBegan`.
+**Test.** `GatewayStartTest.namesTheLogEndAtWhichALatestGroupBegan`.
 
 **Cost.** None measured.

@@ -271,8 +271,8 @@ final class StartResolver {
             return failedFuture(new KafkaException("Its position is not current: " + pendingCause));
         }
         if (committedOffset < 0) {
-            return findUncommittedPosition(log, group, facts)
-                    .thenApply(position -> new Start(position, position, 0, committedOffset, commit.metadata(), facts));
+            long position = mayHaveUnreadRecords(log, group, facts) ? VirtualOffsets.BEGINNING : NO_POSITION;
+            return completedFuture(new Start(position, position, 0, committedOffset, commit.metadata(), facts));
         }
         boolean replaced = facts.hasTranslatedOffset() && facts.getTranslatedOffset() != committedOffset;
         long localOffset = replaced ? facts.getTranslatedOffset() : committedOffset;
@@ -328,15 +328,6 @@ final class StartResolver {
             long position, OffsetFetchResponsePartition commit, PartitionStart facts) {
         return new Start(
                 position, NO_POSITION, 0, commit.committedOffset(), removeClampedCommit(commit.metadata()), facts);
-    }
-
-    private CompletableFuture<Long> findUncommittedPosition(PartitionLog log, GroupStart group, PartitionStart facts) {
-        if (!mayHaveUnreadRecords(log, group, facts)) {
-            return completedFuture(NO_POSITION);
-        }
-        return facts.hasLatestOffset() && !facts.getSeeded() && log.getLeaderId() >= 0
-                ? context.site().lookup().findCommittedPosition(log, facts.getLatestOffset(), -1)
-                : completedFuture(VirtualOffsets.BEGINNING);
     }
 
     /** Returns the position that {@code commit} has stored beyond the copy, unless another site has rewound the group. */

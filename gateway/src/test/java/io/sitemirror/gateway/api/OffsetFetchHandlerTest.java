@@ -123,13 +123,6 @@ class OffsetFetchHandlerTest extends GroupScenario {
         assertThat(fetchPosition()).isEqualTo(listOffset(COPY_PARTITION, ListOffsetsRequest.LATEST_TIMESTAMP));
     }
 
-    @Test
-    void latestGroupReturnsToTheLogEndAtWhichItBegan() throws Exception {
-        site.group.setRanElsewhere(true);
-        site.startEditor = start -> start.setLatestOffset(7);
-        assertThat(fetchPosition()).isEqualTo(toPosition(107));
-    }
-
     /** KafkaJS answers {@code OFFSET_OUT_OF_RANGE} with this commit. */
     @Test
     void resetOfADeletedPositionIsStoredAsTheLogStartWithoutALeaderEpoch() throws Exception {

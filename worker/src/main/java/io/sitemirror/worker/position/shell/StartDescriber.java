@@ -2,8 +2,6 @@ package io.sitemirror.worker.position.shell;
 
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.history.HistoryCodec;
-import io.sitemirror.worker.offsetsync.LocalPosition;
-import io.sitemirror.worker.position.core.Checkpoint;
 import io.sitemirror.worker.position.core.OffsetPlanner;
 import io.sitemirror.worker.position.core.Position;
 import io.sitemirror.worker.position.core.StartPlanner;
@@ -160,9 +158,6 @@ record StartDescriber(
                                     == translation.lineage().generation())
                     .setBeforeGap(StartPlanner.precedesGap(translation));
         }
-        if (committedOffset < 0 && table.getScope().startsAtLatest(query.getGroup())) {
-            describeLatestSeed(tracked, position, result);
-        }
         if (unclamped != null) {
             result.setUnclamped(HistoryCodec.encodePosition(unclamped));
         }
@@ -171,21 +166,6 @@ record StartDescriber(
                         && position.hasOwnCommit()
                         && OffsetPlanner.hasRunningClient(group, tracked.index, view.getCurrentTimeMs()))
                 .setRewound(StartPlanner.isRewoundAfter(position, query.getFormerSite()));
-    }
-
-    /** This site exports the log end at which the group began, but does not commit it. */
-    private void describeLatestSeed(TrackedPosition tracked, Position position, PartitionStart.Builder result) {
-        for (Checkpoint checkpoint : position.listCheckpoints(table.getScope().site())) {
-            if (checkpoint.version().seed()) {
-                LocalPosition local =
-                        view.select(tracked).toLocal(checkpoint.progress().position());
-                if (local == null) {
-                    result.setPendingCause("its seed waits for a lookup");
-                } else {
-                    result.setLatestOffset(local.offset());
-                }
-            }
-        }
     }
 
     /** Adds what decides about a partition without an offset. */
