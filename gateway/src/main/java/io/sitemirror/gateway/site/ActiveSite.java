@@ -59,6 +59,7 @@ public final class ActiveSite implements AutoCloseable {
                         memory.getMembers(),
                         memory.getResets(),
                         new ClientPositions(),
+                        new KnownProducers(),
                         startNanos));
     }
 

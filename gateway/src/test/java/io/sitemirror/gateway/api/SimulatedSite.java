@@ -15,6 +15,7 @@ import io.sitemirror.gateway.monitoring.Monitor;
 import io.sitemirror.gateway.numbering.Namespace;
 import io.sitemirror.gateway.numbering.VirtualNodes;
 import io.sitemirror.gateway.site.ClientPositions;
+import io.sitemirror.gateway.site.KnownProducers;
 import io.sitemirror.gateway.site.MemberRegistry;
 import io.sitemirror.gateway.site.PartitionDirectory;
 import io.sitemirror.gateway.site.PendingResets;
@@ -85,6 +86,7 @@ import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequest
 import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartition;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseTopic;
+import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
@@ -118,6 +120,7 @@ final class SimulatedSite implements BrokerChannel, Workers, LogAccess {
     final List<PendingResets.Reset> storedResets = new ArrayList<>();
     PendingResets resets = createResets();
     final ClientPositions clientPositions = new ClientPositions();
+    final SimulatedProducerStates producerStates = new SimulatedProducerStates();
     final GroupStart.Builder group = GroupStart.newBuilder();
 
     /** Changes the workers' answer about a partition, which by default is that the broker's offset is current. */
@@ -150,6 +153,7 @@ final class SimulatedSite implements BrokerChannel, Workers, LogAccess {
     boolean mayCommit = true;
     GroupStartQuery lastQuery;
 
+    private KnownProducers producers = new KnownProducers();
     private final Namespace namespace = new Namespace(ROUTE.slots(), "east");
     private final PartitionDirectory partitions = new PartitionDirectory(
             namespace, (partition, leaderEpoch) -> getLog(partition.topic()), () -> completedFuture(null));
@@ -160,6 +164,11 @@ final class SimulatedSite implements BrokerChannel, Workers, LogAccess {
 
     void refreshMetadata() {
         partitions.applyMetadata(describeTopics(new MetadataRequestData().setTopics(null)));
+    }
+
+    /** Gives later sessions a gateway that has seen no producer. */
+    void restartGateway() {
+        producers = new KnownProducers();
     }
 
     /** Gives later sessions the resets of a gateway that has just started. */
@@ -191,6 +200,10 @@ final class SimulatedSite implements BrokerChannel, Workers, LogAccess {
     }
 
     ClientSession openSession(ListenerRole role, int brokerId) {
+        return openSession(role, brokerId, ROUTE);
+    }
+
+    ClientSession openSession(ListenerRole role, int brokerId, Route route) {
         SiteContext site = new SiteContext(
                 namespace,
                 partitions,
@@ -199,10 +212,11 @@ final class SimulatedSite implements BrokerChannel, Workers, LogAccess {
                 members,
                 resets,
                 clientPositions,
+                producers,
                 System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(ageMs));
         AdvertisedNodes nodes = new AdvertisedNodes(new VirtualNodes(new HostPort("gateway", 9_000), 10));
         return new ClientSession(
-                new SessionContext(ROUTE, site, role, nodes, brokerId, this, new Monitor(System::nanoTime)), true);
+                new SessionContext(route, site, role, nodes, brokerId, this, new Monitor(System::nanoTime)), true);
     }
 
     /** Passes the request and the response through their encodings. */
@@ -367,6 +381,7 @@ final class SimulatedSite implements BrokerChannel, Workers, LogAccess {
                                 .setErrorCode(Errors.MEMBER_ID_REQUIRED.code())
                                 .setMemberId("successor")
                         : new JoinGroupResponseData().setErrorCode(memberError.code());
+            case PRODUCE -> producerStates.appendBatches((ProduceRequestData) request);
             case API_VERSIONS -> listVersions();
             default -> ApiMessageType.fromApiKey(request.apiKey()).newResponse();
         };
