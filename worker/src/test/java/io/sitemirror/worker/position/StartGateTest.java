@@ -3,6 +3,7 @@ package io.sitemirror.worker.position;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginPartition;
+import io.sitemirror.worker.offsetsync.store.SyncTopic;
 import io.sitemirror.worker.position.query.FailoverReport.State;
 import io.sitemirror.worker.position.query.FailoverRun;
 import io.sitemirror.worker.position.query.MoveRequest;
@@ -141,6 +142,24 @@ class StartGateTest {
         assertThat(origin.toIndex(
                         north.coordinator.fetchOffset(GROUP, origin.partition).offset()))
                 .isEqualTo(20);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {5, 18})
+    void positionsAreTranslatedAfterTheStoredHistoriesAreDeleted(int index) throws Exception {
+        commitIndex(north, 10);
+        mesh.advanceSeconds(15);
+        east.cluster.createTopic(SyncTopic.HISTORIES.topic(), 1);
+        mesh.advanceSeconds(12);
+
+        commitIndex(north, index);
+        mesh.advanceSeconds(10);
+
+        NumberedLog copy = east.findLog(PARTITION);
+        assertThat(copy.toIndex(
+                        east.coordinator.fetchOffset(GROUP, copy.partition).offset()))
+                .isEqualTo(index);
+        assertThat(queryState(east)).isEqualTo(State.READY);
     }
 
     private void joinAtEast() {

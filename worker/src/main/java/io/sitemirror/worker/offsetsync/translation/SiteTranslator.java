@@ -63,6 +63,7 @@ public final class SiteTranslator implements OffsetTranslator {
     private final LeaderEpochs leaderEpochs;
     private final EpochMonitor epochMonitor;
     private final SyncStore store;
+    private final ReceivedChains receivedChains = new ReceivedChains();
     private final OriginHistories assigner;
     private final HeaderCache.Budget headerBudget;
     private final ProblemRegistry problems;
@@ -233,6 +234,11 @@ public final class SiteTranslator implements OffsetTranslator {
 
     @Override
     public void addHistoryEntries(TopicPartition partition, List<HistoryEntry> entries) {
+        receivedChains.addChain(partition, entries);
+        storeHistoryEntries(partition, entries);
+    }
+
+    private void storeHistoryEntries(TopicPartition partition, List<HistoryEntry> entries) {
         OriginHistory known = store.getHistories().findHistory(partition);
         if (known == null || entries.stream().anyMatch(entry -> known.findEntry(entry.id()) == null)) {
             boolean isOrigin = !catalog.remoteTopics().containsKey(partition.topic());
@@ -462,6 +468,7 @@ public final class SiteTranslator implements OffsetTranslator {
     }
 
     private void applyCatalog(TopicCatalog topics) {
+        receivedChains.retainTopics(topics);
         catalog = topics;
         for (PartitionTranslator translator : List.copyOf(translators.values())) {
             TopicIdPartition partition = translator.getPartition();
@@ -492,6 +499,9 @@ public final class SiteTranslator implements OffsetTranslator {
 
     /** An empty set follows a load, for which any translator may be waiting. */
     private void applyHistories(Set<TopicPartition> partitions) {
+        if (partitions.isEmpty()) {
+            receivedChains.forEachChain(this::storeHistoryEntries);
+        }
         for (TopicPartition partition : partitions.isEmpty() ? translators.keySet() : partitions) {
             PartitionTranslator translator = translators.get(partition);
             if (translator != null) {
