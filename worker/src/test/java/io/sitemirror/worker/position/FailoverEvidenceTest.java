@@ -437,6 +437,42 @@ class FailoverEvidenceTest extends PositionScenario {
     }
 
     @Test
+    void streamsApplicationStaysStatefulAfterItsSiteIsRemoved() {
+        runStatefulApplication(north, 120);
+        north.stopSite();
+        mesh.config.set(TestConfigs.parse("""
+                sites:
+                  east: {bootstrap.servers: "127.0.0.1:2", workers: ["127.0.0.1:12"]}
+                  harbor: {bootstrap.servers: "127.0.0.1:1", workers: ["127.0.0.1:11"]}
+                lost-sites: [north]
+                tls: {enabled: false}
+                """));
+        mesh.advanceSeconds(20);
+
+        assertThat(runFailover(east, null).listStates()).contains(State.STATEFUL_STREAMS);
+    }
+
+    @Test
+    void resetAtTheTargetIsNoRunOfAStreamsApplicationThere() {
+        runStatefulApplication(north, 120);
+        east.coordinator.resetOffset(READER, east.getPartition(ORIGIN), east.getShift(ORIGIN) + 76);
+        mesh.advanceSeconds(10);
+        assertThat(runFailover(east, null).listStates()).contains(State.STATEFUL_STREAMS);
+
+        runStatefulApplication(east, 200);
+        assertThat(runFailover(east, null).state()).isEqualTo(State.READY);
+    }
+
+    private void runStatefulApplication(SimulatedSite site, long position) {
+        setExcludedTopic(site, READER + "-counts-changelog");
+        site.coordinator.commitOffset(
+                READER,
+                site.getPartition(ORIGIN),
+                new OffsetAndMetadata(site.getShift(ORIGIN) + position, Optional.of(0), "AgAAAYvP5WgA"));
+        mesh.advanceSeconds(10);
+    }
+
+    @Test
     void waitsForACommitInAPartitionThatTheSourcesCatalogLacks() {
         north.commitPosition(READER, ORIGIN, 200);
         north.coordinator.commitOffset(READER, new TopicPartition("orders", 1), new OffsetAndMetadata(100));

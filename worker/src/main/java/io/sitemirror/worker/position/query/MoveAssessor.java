@@ -269,6 +269,7 @@ final class MoveAssessor {
     /** Returns whether the group has last committed at the target and runs nowhere else, so that its state need not move. */
     private boolean restartsInPlace() {
         return countPositions(TranslationState.LOCAL) > 0
+                && !local.getStreamsStateElsewhere()
                 && local.getCommitSourcesList().equals(List.of(sites.target))
                 && allActiveSites.stream().allMatch(sites.target::equals);
     }

@@ -35,8 +35,12 @@ public record StreamsDetector(NavigableSet<String> internalTopics) {
         return isInternalTopic(name) && name.startsWith(group + "-") && mayBelongTo(name, group);
     }
 
+    public static boolean isCommitMetadata(String metadata) {
+        return COMMIT_METADATA.matcher(metadata).matches();
+    }
+
     public boolean isStatefulApplication(String group, Stream<String> commitMetadata) {
-        return hasInternalTopics(group) && commitMetadata.anyMatch(COMMIT_METADATA.asMatchPredicate());
+        return hasInternalTopics(group) && commitMetadata.anyMatch(StreamsDetector::isCommitMetadata);
     }
 
     public boolean hasInternalTopics(String group) {

@@ -16,6 +16,7 @@ import io.sitemirror.worker.position.core.OffsetPlanner;
 import io.sitemirror.worker.position.core.Position;
 import io.sitemirror.worker.position.core.Selection;
 import io.sitemirror.worker.position.core.TranslationState;
+import io.sitemirror.worker.position.query.StreamsDetector;
 import io.sitemirror.worker.proto.GroupSummary;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
@@ -380,15 +381,15 @@ final class GroupReading {
                 .isPresent()) {
             return false;
         }
-        // The trait outlasts the internal topics, which each reachable site looks for itself.
-        return (group.getFacts().traits().contains(GroupFacts.Trait.STATEFUL_STREAMS)
-                        && (view.hasUnreachableSite() || scope.streamsDetector().hasInternalTopics(group.getName())))
-                || scope.streamsDetector()
-                        .isStatefulApplication(
-                                group.getName(),
-                                rows.stream()
-                                        .flatMap(row -> row.position().checkpoints.stream())
-                                        .map(Checkpoint::metadata));
+        // The internal topics can be lost with their site. Only a reset of all positions ends the need for their state.
+        boolean hasStreamsCommit = rows.stream()
+                .flatMap(row -> row.position().checkpoints.stream())
+                .anyMatch(checkpoint ->
+                        !checkpoint.metadata().isEmpty() && StreamsDetector.isCommitMetadata(checkpoint.metadata()));
+        boolean hasInternalTopics = scope.streamsDetector().hasInternalTopics(group.getName());
+        return group.getFacts().traits().contains(GroupFacts.Trait.STATEFUL_STREAMS)
+                ? hasStreamsCommit || hasInternalTopics || view.hasUnreachableSite()
+                : hasStreamsCommit && hasInternalTopics;
     }
 
     /** Origin offsets that differ only by markers and aborted records have the same offset in a copy. */

@@ -7,6 +7,7 @@ import io.sitemirror.worker.position.core.Checkpoint;
 import io.sitemirror.worker.position.core.GroupFacts;
 import io.sitemirror.worker.position.core.Position;
 import io.sitemirror.worker.position.core.TranslationState;
+import io.sitemirror.worker.position.query.StreamsDetector;
 import io.sitemirror.worker.position.shell.GroupReading.Row;
 import io.sitemirror.worker.proto.GroupSummary;
 import java.util.ArrayList;
@@ -76,6 +77,7 @@ final class TargetDescriber {
         describeExclusion();
         subscription.describeSubscription();
         describeDeletion();
+        describeStreamsState();
         return summary.putAllAgeMs(agesMs)
                 .setDeletedRecordCount(countDeletedRecords())
                 .addAllSources(sources)
@@ -299,6 +301,21 @@ final class TargetDescriber {
                             .findAny()
                             .isPresent());
         }
+    }
+
+    /** An operator's reset is a commit at this site too, but builds no state here. */
+    private void describeStreamsState() {
+        boolean ranHere = reading.rows.stream()
+                .map(Row::current)
+                .anyMatch(current -> current != null
+                        && current.getSite().equals(scope.site())
+                        && !current.metadata().isEmpty()
+                        && StreamsDetector.isCommitMetadata(current.metadata()));
+        summary.setStreamsStateElsewhere(!ranHere
+                && reading.rows.stream()
+                        .flatMap(row -> row.position().checkpoints.stream())
+                        .anyMatch(other ->
+                                !other.version().seed() && !other.getSite().equals(scope.site())));
     }
 
     /** No other site describes a group of which it exports nothing to this one. */
