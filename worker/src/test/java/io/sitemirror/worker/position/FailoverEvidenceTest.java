@@ -438,13 +438,13 @@ class FailoverEvidenceTest extends PositionScenario {
 
     @Test
     void streamsApplicationStaysStatefulAfterItsSiteIsRemoved() {
-        runStatefulApplication(north, 120);
-        north.stopSite();
+        runStatefulApplication(harbor, 120);
+        harbor.stopSite();
         mesh.config.set(TestConfigs.parse("""
                 sites:
                   east: {bootstrap.servers: "127.0.0.1:2", workers: ["127.0.0.1:12"]}
-                  harbor: {bootstrap.servers: "127.0.0.1:1", workers: ["127.0.0.1:11"]}
-                lost-sites: [north]
+                  north: {bootstrap.servers: "127.0.0.1:3", workers: ["127.0.0.1:13"]}
+                lost-sites: [harbor]
                 tls: {enabled: false}
                 """));
         mesh.advanceSeconds(20);
