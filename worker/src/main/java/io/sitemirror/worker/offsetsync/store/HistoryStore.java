@@ -275,7 +275,8 @@ public final class HistoryStore {
         versions.forEach((partition, version) -> {
             if (topics.loaded()
                     && !topics.exportedTopics().containsKey(partition.topic())
-                    && !topics.remoteTopics().containsKey(partition.topic())) {
+                    && !topics.remoteTopics().containsKey(partition.topic())
+                    && !topics.excludedTopics().containsKey(partition.topic())) {
                 missingPartitions.add(partition);
                 if (deletedPartitions.contains(partition)) {
                     version.supersededNonces().forEach(nonce -> writeTombstone(partition, nonce));
