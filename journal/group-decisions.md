@@ -35,3 +35,5 @@ The trial is still superseded position by position, because each site must lower
 ## Simulation
 
 `GroupDecisionSimulationTest` tracks what one application has processed, apart from trials and other jobs under its ID. It has idle and late partitions, four kinds of client, `groups.latest`, owners, reloads and conflicts.
+It found that an owner fell back to the log start once another job had replaced the `groups.latest` seed that it held (seed 1041), and that an `assign()` trial at the owner was not counted as a run (seed 556). Both are fixed.
+It permits repeats after another job or trial that has neither members nor leader epochs, whose first commit is [a rewind](bugs/ambiguous-histories.md).

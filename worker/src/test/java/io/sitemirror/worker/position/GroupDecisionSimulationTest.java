@@ -154,6 +154,7 @@ class GroupDecisionSimulationTest {
                 consume(1, 1, application);
             }
             trial.stop();
+            hasRunOtherJob = true;
             consume(8, 1, application);
             stopApplication();
             startApplication(site, MoveRequest.Mode.START_GATE, Expectation.NO_SKIP);
@@ -203,7 +204,7 @@ class GroupDecisionSimulationTest {
             assertThat(runCommand(site, mode))
                     .as("the verdict at %s", site)
                     .matches(group -> group.action() == Action.START, "permits the start");
-            // Without members and leader epochs, the other job's first commit is a rewind, which only its owner
+            // Without members and leader epochs, another job's first commit is a rewind, which only an owner
             // ignores.
             boolean rewound = !client.subscribes() && !client.commitsEpochs() && hasRunOtherJob;
             application = new GroupRunner(

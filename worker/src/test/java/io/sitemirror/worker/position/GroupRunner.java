@@ -40,7 +40,7 @@ final class GroupRunner {
     private final Map<OriginPartition, Integer> unprocessedIndexes;
 
     private final Map<OriginPartition, Integer> positions = new LinkedHashMap<>();
-    private final Map<OriginPartition, Integer> committedPositions = new HashMap<>();
+    private final Map<OriginPartition, Long> offsets = new HashMap<>();
 
     GroupRunner(
             CopyingMesh mesh,
@@ -78,14 +78,16 @@ final class GroupRunner {
             NumberedLog log = site.findLog(partition);
             int next = (int) Math.min(log.getEndIndex(), (long) position + maxRecordCount);
             unprocessedIndexes.merge(partition, next, Math::max);
-            if (client.commitsIdlePartitions() || next != committedPositions.get(partition)) {
-                committedPositions.put(partition, next);
+            if (next > position) {
+                offsets.put(partition, log.toOffset(next));
+            }
+            if (client.commitsIdlePartitions() || next > position) {
                 Optional<Integer> leaderEpoch = client.commitsEpochs() && next > 0
                         ? Optional.of(log.getEntry(next - 1).leaderEpoch())
                         : Optional.empty();
                 mesh.traceEvent("{}: commits record {} of {}", site, next, log.partition);
                 site.coordinator.commitOffset(
-                        GROUP, log.partition, new OffsetAndMetadata(log.toOffset(next), leaderEpoch, ""));
+                        GROUP, log.partition, new OffsetAndMetadata(offsets.get(partition), leaderEpoch, ""));
             }
             return next;
         });
@@ -98,8 +100,9 @@ final class GroupRunner {
     private void startPartition(OriginPartition partition) {
         NumberedLog log = site.findLog(partition);
         GroupRecord.OffsetCommit commit = site.coordinator.fetchOffset(GROUP, log.partition);
-        int resetIndex = client.startsAtLatest() ? log.getEndIndex() : 0;
-        int position = commit == null || commit.offset() < 0 ? resetIndex : log.toIndex(commit.offset());
+        long resetOffset = client.startsAtLatest() ? log.log.getEndOffset() : 0;
+        offsets.put(partition, commit == null || commit.offset() < 0 ? resetOffset : commit.offset());
+        int position = log.toIndex(offsets.get(partition));
         int expected = unprocessedIndexes.getOrDefault(partition, 0);
         mesh.traceEvent("{}: starts at record {} of {}", site, position, log.partition);
         if (expectation != Expectation.NOTHING) {
@@ -108,6 +111,5 @@ final class GroupRunner {
                     .isBetween(expectation == Expectation.NO_SKIP ? 0 : expected, expected);
         }
         positions.put(partition, position);
-        committedPositions.put(partition, position);
     }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.Optional;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -121,6 +122,18 @@ class ProtectedSiteTest extends TwoPartitionScenario {
         mesh.advanceSeconds(20);
 
         assertPositions(IDLE, 900, 900, 900);
+    }
+
+    @Test
+    void ownerKeepsTheLogEndOfALatestGroupThatBeganElsewhere() {
+        configure("groups: {latest: [billing]}");
+        runMembers(east, 1_000);
+        configure("groups: {latest: [billing], owners: [{pattern: billing, site: north}]}");
+        setEndOffset(1_100);
+
+        runMembers(east, 1_100, 1_100);
+
+        assertPositions(IDLE, 1_000, 1_100, 1_100);
     }
 
     /** With one-way flows, the verdict also names the topics that do not reach North. */

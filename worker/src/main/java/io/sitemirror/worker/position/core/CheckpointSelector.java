@@ -99,11 +99,12 @@ final class CheckpointSelector {
             return false;
         }
         LocalPosition.Kind kind = accepted.local().kind();
-        boolean lowers = position.hasFlag(Flag.REACHED)
-                && accepted.local().offset() < position.offset
+        boolean reached = position.hasFlag(Flag.REACHED);
+        // A site's first commit replaces the log end that it has exported for groups.latest.
+        boolean lowers = accepted.local().offset() < position.offset
                 && (accepted.checkpoint() == null
-                        || kind == LocalPosition.Kind.EXACT
-                        || kind == LocalPosition.Kind.RAISED);
+                        ? reached || group.settings.startsAtLatest()
+                        : reached && (kind == LocalPosition.Kind.EXACT || kind == LocalPosition.Kind.RAISED));
         return lowers
                 || accepted.lineage().lacksRewind(position.lineage)
                 || (group.conflictSites.contains(site) && versions.stream().allMatch(Version::fallback));
