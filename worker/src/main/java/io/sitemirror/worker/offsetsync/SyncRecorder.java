@@ -23,7 +23,7 @@ public interface SyncRecorder {
      * and erases their producer's sequence, so nothing would show the loss once the marker is deleted. Does not wait for syncs
      * that cannot be read.
      *
-     * @param onResult receives the loss if only producer states showed it, otherwise null; it may run inside this call
+     * @param onResult receives the loss, or null if there is none; it may run inside this call
      */
     default Cancellable storeTruncation(
             TopicIdPartition partition, int leaderEpoch, Consumer<@Nullable DeletedEpochEnd> onResult) {

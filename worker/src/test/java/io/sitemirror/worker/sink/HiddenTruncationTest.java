@@ -55,6 +55,18 @@ class HiddenTruncationTest {
                 .doesNotContain(PartitionProblems.COPY_UNVERIFIED);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {FENCE, CLAIM})
+    void newOwnerReportsALossThatTheLogShows(int shardCount) {
+        History history = new History(shardCount);
+        history.loseRecords(2);
+
+        history.runOwner();
+
+        history.fixture.assertCopiesComplete();
+        assertThat(history.getProblemKinds()).containsExactly(PartitionProblems.COPY_TRUNCATED);
+    }
+
     @Test
     void reportsNothingAfterACleanElectionThatTheProducerStateConfirms() {
         History history = new History(FENCE);

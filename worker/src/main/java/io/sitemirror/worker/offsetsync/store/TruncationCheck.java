@@ -1,6 +1,7 @@
 package io.sitemirror.worker.offsetsync.store;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.sitemirror.worker.kafka.fetch.ProducerState;
 import io.sitemirror.worker.offsetsync.DeletedEpochEnd;
@@ -75,7 +76,10 @@ final class TruncationCheck implements Cancellable {
                         onResult.accept(null);
                         return;
                     }
-                    DeletedEpochEnd loss = requireNonNull(recovery.get()).getDeletedEpochEnd();
+                    DeletedEpochEnd loss = requireNonNullElse(
+                            requireNonNull(recovery.get()).getDeletedEpochEnd(),
+                            new DeletedEpochEnd(
+                                    storedMap.getRecordsEndOffset(), map.getRecordsEndOffset(), true, false));
                     store.writeSnapshot(
                             store.getShard(reader.getPartition().topicPartition()),
                             CopyId.of(reader.getPartition()),
@@ -86,7 +90,7 @@ final class TruncationCheck implements Cancellable {
         requireNonNull(recovery.get()).start(storedMap);
     }
 
-    private void waitUntilStored(OffsetMap map, @Nullable DeletedEpochEnd loss) {
+    private void waitUntilStored(OffsetMap map, DeletedEpochEnd loss) {
         if (map.isAfter(store.getIndex().getMap(CopyId.of(reader.getPartition())))) {
             reader.schedule(STORE_POLL_INTERVAL, () -> waitUntilStored(map, loss));
         } else {
