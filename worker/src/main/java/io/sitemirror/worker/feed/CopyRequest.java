@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param follow whether the stream continues when the peer's copy grows
  * @param inquiry if present, the answer says only whether the peer has such records that the origin lacks
  * @param audit whether the answer has only {@link CopyStart#lastRecords}
+ * @param passedRecord one of those, if the target asks for the lost tail or former topic that has it instead
  */
 public record CopyRequest(
         OriginPosition position,
@@ -23,28 +24,41 @@ public record CopyRequest(
         boolean acceptsGap,
         boolean follow,
         @Nullable Inquiry inquiry,
-        boolean audit) {
+        boolean audit,
+        @Nullable RecordFingerprint passedRecord) {
     /** The origin forwards the request of {@code target} to {@code peer}, because those two are not connected. */
     public record Inquiry(String target, String peer) {}
 
     public CopyRequest(OriginPosition position, TargetCopy target, OriginState origin, boolean acceptsCompaction) {
-        this(position, target, origin, acceptsCompaction, true, false, null, false);
+        this(position, target, origin, acceptsCompaction, true, false, null, false, null);
     }
 
     public CopyRequest asAudit() {
-        return new CopyRequest(position, target, origin, acceptsCompaction, acceptsGap, false, null, true);
+        return new CopyRequest(position, target, origin, acceptsCompaction, acceptsGap, false, null, true, null);
+    }
+
+    public CopyRequest forPassedRecord(RecordFingerprint record) {
+        return new CopyRequest(position, target, origin, acceptsCompaction, acceptsGap, false, null, true, record);
     }
 
     public CopyRequest asInquiry(String targetSite, String peer) {
         return new CopyRequest(
-                position, target, origin, acceptsCompaction, acceptsGap, false, new Inquiry(targetSite, peer), false);
+                position,
+                target,
+                origin,
+                acceptsCompaction,
+                acceptsGap,
+                false,
+                new Inquiry(targetSite, peer),
+                false,
+                null);
     }
 
     public CopyRequest withoutGap() {
-        return new CopyRequest(position, target, origin, acceptsCompaction, false, follow, inquiry, false);
+        return new CopyRequest(position, target, origin, acceptsCompaction, false, follow, inquiry, false, null);
     }
 
     public CopyRequest withFollow() {
-        return new CopyRequest(position, target, origin, acceptsCompaction, acceptsGap, true, inquiry, false);
+        return new CopyRequest(position, target, origin, acceptsCompaction, acceptsGap, true, inquiry, false, null);
     }
 }

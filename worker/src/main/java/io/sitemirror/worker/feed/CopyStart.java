@@ -1,7 +1,6 @@
 package io.sitemirror.worker.feed;
 
 import io.sitemirror.client.OriginPosition;
-import io.sitemirror.worker.kafka.TopicIds;
 import io.sitemirror.worker.proto.FeedEvent;
 import java.net.ProtocolException;
 import java.util.ArrayList;
@@ -43,8 +42,7 @@ public record CopyStart(
         PayloadReader.checkRange("last record count", message.getLastRecordsCount(), CopyCodec.MAX_SEGMENT_COUNT);
         List<RecordFingerprint> lastRecords = new ArrayList<>();
         for (FeedEvent.CopyFound.SegmentRecord last : message.getLastRecordsList()) {
-            PayloadReader.checkRange("offset", last.getRecord().getOffset(), FeedProtocol.MAX_OFFSET);
-            lastRecords.add(RecordFingerprint.fromProto(TopicIds.fromProto(last.getTopicId()), last.getRecord()));
+            lastRecords.add(CopyCodec.decodeRecord(last));
         }
         return new CopyStart(restart, lossEnd, lastRecords, message.getHasAllTombstones());
     }
@@ -57,9 +55,7 @@ public record CopyStart(
         if (lossEnd != null) {
             message.setLossEnd(CopyCodec.encodePosition(lossEnd));
         }
-        lastRecords.forEach(last -> message.addLastRecordsBuilder()
-                .setTopicId(TopicIds.toProto(last.coordinates().topicId()))
-                .setRecord(last.toProto()));
+        lastRecords.forEach(last -> message.addLastRecords(CopyCodec.encodeRecord(last)));
         return message.build();
     }
 

@@ -1,8 +1,6 @@
 package io.sitemirror.worker.feed;
 
-import io.sitemirror.client.OriginPosition;
 import java.time.Duration;
-import org.jspecify.annotations.Nullable;
 
 /** The stream of one partition from a peer's copy. */
 public interface CopySubscription extends FeedSubscription {
@@ -15,7 +13,6 @@ public interface CopySubscription extends FeedSubscription {
      */
     long getUnavailableNanos();
 
-    /** Returns where the adopted records that the peer retains end at the origin. Null if it has none, and before the stream's end. */
-    @Nullable
-    OriginPosition getAdoptedEnd();
+    /** Returns {@link PeerState#UNKNOWN} before the peer's last event. */
+    PeerState getPeerState();
 }

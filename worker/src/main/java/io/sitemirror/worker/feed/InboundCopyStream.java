@@ -11,7 +11,6 @@ import io.sitemirror.worker.runtime.Scheduler;
 import java.net.ProtocolException;
 import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** A subscription to a peer's copy. Once the peer has accepted it, it ends with its connection. */
 final class InboundCopyStream extends InboundStream implements CopySubscription {
@@ -20,7 +19,7 @@ final class InboundCopyStream extends InboundStream implements CopySubscription 
     private final CopyListener listener;
     private final Scheduler scheduler;
     private long disconnectedSinceNanos;
-    private @Nullable OriginPosition adoptedEnd;
+    private PeerState peerState = PeerState.UNKNOWN;
     private int stallCount;
     private boolean found;
     private boolean ended;
@@ -58,8 +57,8 @@ final class InboundCopyStream extends InboundStream implements CopySubscription 
     }
 
     @Override
-    public @Nullable OriginPosition getAdoptedEnd() {
-        return adoptedEnd;
+    public PeerState getPeerState() {
+        return peerState;
     }
 
     @Override
@@ -146,10 +145,7 @@ final class InboundCopyStream extends InboundStream implements CopySubscription 
                     CopyCodec.decodeHistory(event.getCopyHistory().getHistory()),
                     event.getCopyHistory().getSegmentHistoryId());
         } else if (event.hasCopyEnd()) {
-            if (event.getCopyEnd().hasAdoptedEnd()) {
-                adoptedEnd = CopyCodec.decodePoint(event.getCopyEnd().getAdoptedEnd())
-                        .toOriginPosition();
-            }
+            peerState = CopyCodec.decodePeerState(event.getCopyEnd());
             endStream(CopyCodec.decodeEnd(event.getCopyEnd()));
         } else {
             throw new ProtocolException("Event " + event.getKindCase() + " is invalid for the copy of " + getPartition()

@@ -11,6 +11,7 @@ import io.sitemirror.worker.feed.CopyStart;
 import io.sitemirror.worker.feed.FeedProtocol;
 import io.sitemirror.worker.feed.OtherLastRecord;
 import io.sitemirror.worker.feed.PayloadWriter;
+import io.sitemirror.worker.feed.PeerState;
 import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.worker.history.HistoryCodec;
 import io.sitemirror.worker.history.OriginHistory;
@@ -441,8 +442,8 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
             state = State.ENDED;
             sendEvent(
                     FeedEvent.newBuilder()
-                            .setCopyEnd(
-                                    CopyCodec.encodeEnd(end, copyReader == null ? null : copyReader.getAdoptedEnd())),
+                            .setCopyEnd(CopyCodec.encodeEnd(
+                                    end, copyReader == null ? PeerState.UNKNOWN : copyReader.getPeerState())),
                     buffer.getEndPosition());
         }
     }

@@ -32,6 +32,7 @@
  * </ul>
  *
  * <p>After a gap, the peer audits the answers: {@code CopyAudit} names the last record of each lost tail, and
- * {@code CopyLookup} searches the peer's copy for it.
+ * {@code CopyLookup} searches the peer's copy for it. If that is missing, {@code PassedSegmentSearch} serves the tail
+ * late. A copy's own late records are served only in that way.
  */
 package io.sitemirror.worker.source;

@@ -23,6 +23,11 @@ class SurvivorSimulationTest {
         runSeeds(60, SurvivorSimulation::runUncleanElections);
     }
 
+    @Test
+    void survivorsAppendWhatTheyHavePassedUnanswered() {
+        runSeeds(20, SurvivorSimulation::runUnansweredGaps);
+    }
+
     private static void runSeeds(int seedCount, Consumer<SurvivorSimulation> episodes) {
         Set<Long> missedSeeds = new ConcurrentSkipListSet<>();
         Seeds.runAll(seedCount, seed -> {

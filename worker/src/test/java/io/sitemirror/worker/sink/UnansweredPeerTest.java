@@ -88,6 +88,22 @@ class UnansweredPeerTest {
         assertThat(sites.harbor.getProblemKinds()).doesNotContain(LONGER_COPY_AT_PEER);
     }
 
+    @Test
+    void followsThePeerThatTheOriginServes() {
+        ThreeSiteFixture.Site south = sites.addSouth();
+        sites.advanceMillis(10_000);
+        sites.cut(sites.north, sites.harbor);
+        sites.cut(sites.north, south);
+        sites.advanceMillis(10_000);
+        for (int index = 0; index < 20; index++) {
+            partition.appendRecords(1);
+            sites.advanceMillis(2_000);
+
+            assertThat(partition.getCopiedNumbers(sites.harbor)).hasSize(partition.getRecordCount());
+            assertThat(partition.getCopiedNumbers(south)).hasSize(partition.getRecordCount());
+        }
+    }
+
     private boolean isHarborConnectedTo(String site) {
         return IntStream.range(0, sites.harbor.workers.length)
                 .mapToObj(index -> sites.harbor.workers[index].feed().createPeerFeed(sites.harbor.config::get))

@@ -68,7 +68,17 @@ public final class OffsetMapBuilder {
     }
 
     public void startSegment(OriginPosition start) {
-        addSegment(new Segment(copyEndOffset, start, new LogPosition(originEndLeaderEpoch, originEndOffset)));
+        startSegment(start, false);
+    }
+
+    /** See {@link Segment#late}. */
+    public void startSegment(OriginPosition start, boolean late) {
+        addSegment(new Segment(
+                copyEndOffset,
+                start,
+                new LogPosition(originEndLeaderEpoch, originEndOffset),
+                HistoryEntry.NO_ID,
+                late));
         ranges.closeRange();
         originEndLeaderEpoch = start.leaderEpoch();
         originEndOffset = start.offset();
@@ -148,7 +158,7 @@ public final class OffsetMapBuilder {
             if (copyEndOffset <= segment.copyOffset()
                     && segment.copyOffset() <= copyOffset
                     && startsSegment(header, segment)) {
-                startSegment(segment.start());
+                startSegment(segment.start(), segment.late());
                 setHistoryId(segment.historyId());
             }
         }
@@ -165,7 +175,7 @@ public final class OffsetMapBuilder {
                     && segments.stream()
                             .noneMatch(known -> known.copyOffset() >= recordsEndOffset
                                     && known.start().equals(segment.start()))) {
-                startSegment(segment.start());
+                startSegment(segment.start(), segment.late());
                 setHistoryId(segment.historyId());
             }
         }

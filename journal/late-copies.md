@@ -1,0 +1,38 @@
+# Appending a passed lost tail late
+
+## Problem
+
+A copy passes a gap of its origin while no site reaches the only holder of the lost records. Those never reached the copy, which misses P8. [The audit](passed-gap-audit.md) only reported them.
+
+## Options
+
+| Option | Cost | Verdict |
+|---|---|---|
+| Wait for the holder | Without evidence of a loss, every election with one replica and every recreation stops a partition at a healthy site for the whole outage of a third. It can lose further records to retention. | Rejected, not measured |
+| Append the records when the audit finds them | They follow later ones. The partition rests for one round trip and their transfer. | Chosen, except for compacted topics, where an old value would replace a new one |
+| The same, and return through the origin's divergence | Everything since the divergence crosses the link again. | Only after a takeover in the middle |
+
+`LateCopy` asks for the segment that has the missing record. The peer serves it from the offset up to which history IDs prove that the target has it, or whole if the target has nothing of its topic.
+The records get a segment of their own, and another one returns to the former position. The incident is `origin_diverged`. What remains missing is still `records_only_at_peer`.
+
+## Formats
+
+The request has the new field `passed_record`; a peer of release 0.3.0 answers it as an audit, and the records are reported as before. A stored segment has the new field `late`, which that release ignores.
+
+## Wrong guess
+
+A late segment needs no mark, because a returned tail has the same shape. A peer offers its segments in their order, as the order of time. In 1,000 seeds, a peer with a late former topic made
+one target repeat records and two miss some silently. Such segments are now hidden from `CopyMatcher` (`OrderedSegments`), and reach a third copy through its own audit.
+
+## Seeds
+
+`runUnansweredGaps` cuts the holder off in each of two episodes, and requires the passed records if the origin assigns IDs and the topic is not compacted. Of 1,500 seeds, 459 ended with late records and 8 failed:
+
+| Seeds | Failure |
+|---|---|
+| 4 | The passed records were reported, and not appended. The peer has no ID that proves a start. |
+| 4 | A compacted topic, and so no late records, with a restore that reuses leader epochs. Two misses were reported and one was not. In the fourth, a copy skipped a record after two restores. |
+
+An earlier state of the code had another skip after two restores, in a topic without compaction, where the copy's own search had chosen too late a point of divergence. Neither skip is traced.
+
+`LateCopyTest.noTranslationPassesAnUnreadRecord` translates every offset between such a copy and both other sites.

@@ -1,0 +1,235 @@
+package io.sitemirror.worker.sink;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sitemirror.worker.history.HistoryPosition;
+import io.sitemirror.worker.kafka.fetch.LogRecord;
+import io.sitemirror.worker.offsetsync.ConvertedCommit;
+import io.sitemirror.worker.offsetsync.LocalPosition;
+import io.sitemirror.worker.offsetsync.OffsetTranslator;
+import io.sitemirror.worker.sink.ThreeSiteFixture.Site;
+import io.sitemirror.worker.status.Incident;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Harbor has passed records that the origin has lost while East, which holds them, was unreachable. */
+class LateCopyTest {
+    private enum Loss {
+        /** The origin loses 5 to 11, and Harbor has 0 to 2. */
+        TAIL_AFTER_THE_COPY(3),
+        /** Harbor has 0 to 7. */
+        PARTLY_COPIED_TAIL(8),
+        PARTLY_COPIED_TOPIC(3),
+        UNKNOWN_TOPIC(0);
+
+        final int copiedCount;
+
+        Loss(int copiedCount) {
+            this.copiedCount = copiedCount;
+        }
+    }
+
+    private static final int LOST_END = 12;
+
+    private final ThreeSiteFixture sites = new ThreeSiteFixture(new Random(1), 1, "delete", true);
+    private final OriginHistoryModel partition = new OriginHistoryModel(sites, 0);
+
+    @AfterEach
+    void closeSites() {
+        sites.close();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void appendsThePassedRecordsOnceWhileTheOriginIsWritten(Loss loss) {
+        passRecords(loss, 2);
+        sites.network.healAll();
+        for (int index = 0; index < 300; index++) {
+            appendRecords(1);
+            sites.advanceMillis(100);
+        }
+        sites.advanceMillis(15_000);
+
+        assertCopiesComplete();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void newOwnerRepeatsNoRecordAfterALateCopy(Loss loss) {
+        for (int delayMs : new int[] {0, 5, 3_000}) {
+            LateCopyTest test = new LateCopyTest();
+            test.passRecords(loss, 2);
+            test.sites.network.healAll();
+            int count = test.partition.getCopiedNumbers(test.sites.harbor).size();
+            test.sites.simulation.advanceUntil(
+                    () -> test.partition.getCopiedNumbers(test.sites.harbor).size() > count, Duration.ofSeconds(30));
+            test.sites.advanceMillis(delayMs);
+            test.sites.harbor.restartWorkers();
+            test.appendRecords(2);
+            test.sites.advanceMillis(40_000);
+
+            test.assertCopiesComplete();
+            test.closeSites();
+        }
+    }
+
+    /** The replacement is shorter or longer than the lost records. */
+    @ParameterizedTest
+    @CsvSource({
+        "TAIL_AFTER_THE_COPY, 2",
+        "TAIL_AFTER_THE_COPY, 10",
+        "PARTLY_COPIED_TAIL, 2",
+        "PARTLY_COPIED_TAIL, 10",
+        "PARTLY_COPIED_TOPIC, 2",
+        "UNKNOWN_TOPIC, 2"
+    })
+    void noTranslationPassesAnUnreadRecord(Loss loss, int replacementCount) {
+        passRecords(loss, replacementCount);
+        sites.network.healAll();
+        sites.advanceMillis(30_000);
+        appendRecords(2);
+        sites.advanceMillis(15_000);
+        assertCopiesComplete();
+
+        assertTranslationsSkipNothing(sites.harbor, sites.east);
+        assertTranslationsSkipNothing(sites.east, sites.harbor);
+        assertTranslationsSkipNothing(sites.harbor, sites.north);
+        assertTranslationsSkipNothing(sites.north, sites.harbor);
+    }
+
+    @Test
+    void appendsTheEndOfADeletedTopic() {
+        passRecords(Loss.PARTLY_COPIED_TOPIC, 2);
+        sites.isolate(sites.north);
+        List.of(sites.east, sites.harbor).forEach(Site::declareOriginLost);
+        sites.heal(sites.east, sites.harbor);
+        sites.advanceMillis(60_000);
+
+        assertCopiesComplete();
+    }
+
+    /** Harbor had no answer at its start, and only its former owner knew that. */
+    @Test
+    void newOwnerAuditsACopyThatHasStartedUnanswered() {
+        try (ThreeSiteFixture unidentified = new ThreeSiteFixture(new Random(1), 1, "delete", false)) {
+            OriginHistoryModel model = new OriginHistoryModel(unidentified, 0);
+            unidentified.isolate(unidentified.harbor);
+            model.appendRecords(3);
+            unidentified.advanceMillis(5_000);
+            unidentified.isolate(unidentified.east);
+            unidentified.createOriginTopic();
+            model.startNewTopic();
+            List.of(unidentified.east, unidentified.harbor).forEach(Site::receiveTopicList);
+            model.appendRecords(1);
+            unidentified.heal(unidentified.north, unidentified.harbor);
+            unidentified.advanceMillis(20_000);
+            unidentified.harbor.restartWorkers();
+            unidentified.network.healAll();
+            unidentified.advanceMillis(40_000);
+
+            assertThat(model.getCopiedNumbers(unidentified.harbor)).containsExactly(3, 0, 1, 2);
+        }
+    }
+
+    /** A peer that served its late records in their place would send them before, or instead of, earlier ones. */
+    @ParameterizedTest
+    @EnumSource
+    void copyIsRefilledFromAPeerThatHasLateRecords(Loss loss) {
+        passRecords(loss, 2);
+        sites.network.healAll();
+        sites.advanceMillis(30_000);
+        appendRecords(2);
+        sites.advanceMillis(15_000);
+        sites.east.recreateCopy();
+        sites.advanceMillis(60_000);
+
+        assertCopiesComplete();
+    }
+
+    private void passRecords(Loss loss, int replacementCount) {
+        appendRecords(loss.copiedCount);
+        sites.advanceMillis(loss.copiedCount == 0 ? 0 : 5_000);
+        sites.isolate(sites.harbor);
+        sites.advanceMillis(4_000);
+        appendRecords(LOST_END - loss.copiedCount);
+        sites.advanceMillis(15_000);
+        sites.isolate(sites.east);
+        if (loss == Loss.TAIL_AFTER_THE_COPY || loss == Loss.PARTLY_COPIED_TAIL) {
+            partition.loseTail(5, false);
+        } else {
+            sites.createOriginTopic();
+            partition.startNewTopic();
+            List.of(sites.east, sites.harbor).forEach(Site::receiveTopicList);
+        }
+        appendRecords(replacementCount);
+        sites.heal(sites.north, sites.harbor);
+        sites.advanceMillis(20_000);
+        assertThat(partition.getCopiedNumbers(sites.harbor))
+                .endsWith(LOST_END + replacementCount - 1)
+                .doesNotContain(LOST_END - 1);
+    }
+
+    private void appendRecords(int count) {
+        IntStream.range(0, count).forEach(index -> partition.appendRecords(1));
+    }
+
+    private void assertCopiesComplete() {
+        for (Site site : List.of(sites.east, sites.harbor)) {
+            partition.checkCopy(site, false);
+            assertThat(partition.getCopiedNumbers(site)).as(site.name).hasSize(partition.getRecordCount());
+            assertThat(site.getProblemKinds())
+                    .as(site.name)
+                    .doesNotContainAnyElementsOf(Incident.PASSED_RECORDS_KINDS)
+                    .doesNotContain(LongerCopyReporter.LONGER_COPY_AT_PEER, "offsets_deleted");
+        }
+    }
+
+    /** A group has read {@code source} from its start, and nothing at {@code target}. */
+    private void assertTranslationsSkipNothing(Site source, Site target) {
+        OffsetTranslator converter = source.workers[0].translator();
+        OffsetTranslator translator = target.workers[0].translator();
+        for (long offset = 0; offset <= source.getLog(0).getEndOffset(); offset++) {
+            long committedOffset = offset;
+            long nowMs = sites.simulation.getCurrentTimeMillis();
+            ConvertedCommit commit =
+                    waitForResult(() -> converter.convertCommit(getPartition(source), committedOffset, -1, nowMs));
+            HistoryPosition position = waitForResult(
+                    () -> converter.identifyPosition(getPartition(source), committedOffset, commit.position()));
+            LocalPosition translation = waitForResult(
+                    () -> translator.translatePosition(getPartition(target), position, commit.gaps(), 0, 0));
+            assertThat(listNumbersBefore(target, translation.offset()))
+                    .as(
+                            "records before the translation of offset %d at %s to %s at %s",
+                            offset, source.name, translation, target.name)
+                    .isSubsetOf(listNumbersBefore(source, offset));
+        }
+    }
+
+    private TopicPartition getPartition(Site site) {
+        return new TopicPartition(site.equals(sites.north) ? ThreeSiteFixture.TOPIC : ThreeSiteFixture.COPY, 0);
+    }
+
+    private static List<Integer> listNumbersBefore(Site site, long endOffset) {
+        return site.getLog(0).getBatches(0, Integer.MAX_VALUE).stream()
+                .flatMap(batch -> batch.readRecords().stream())
+                .filter(record -> record.offset() < endOffset)
+                .map(LogRecord::value)
+                .map(value -> value.getInt(value.position()))
+                .toList();
+    }
+
+    private <T> T waitForResult(Supplier<T> query) {
+        sites.simulation.advanceUntil(() -> query.get() != null, Duration.ofSeconds(30));
+        return requireNonNull(query.get());
+    }
+}
