@@ -11,7 +11,7 @@
  * late and broker requests queue, but never below the rate at which it shrinks as fast as producers write.
  *
  * <p>A worker also serves its copies to a peer, which is another target of the same origin. The peer asks when the
- * origin is unreachable, and before it passes a gap that the origin reports, because records cannot be inserted later.
+ * origin is unreachable, and before it passes a gap that the origin reports, to keep the records in order.
  * These rules keep the peer's copy exact:
  *
  * <ul>
