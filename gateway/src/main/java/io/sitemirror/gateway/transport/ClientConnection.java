@@ -8,6 +8,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.ssl.NotSslRecordException;
@@ -43,6 +44,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     private static final int MIN_BUDGETED_HEAP_BYTES = 4 << 10;
 
     private static final long HEAP_RETRY_MS = 20;
+
+    private static final long STALLED_WRITE_MS = 1_000;
 
     /** The wait for a former site's answers to writes. If that site is dark, it adds to its producers' pause. */
     private static final long DRAIN_TIMEOUT_MS = 2_000;
@@ -322,6 +325,9 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
             startedWriteCount++;
             Reply writtenReply = reply;
             write.addListener(unused -> completeWrite(writtenReply, write.cause()));
+            if (!write.isDone() && reply.source() != null) {
+                watchWrite(write, reply.source(), countUnsentBytes());
+            }
         } catch (RuntimeException e) {
             reply.releaseSource();
             closeConnection(e);
@@ -331,6 +337,34 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
                 shared.heapBudget().release(exchange.request().heapBytes());
             }
         }
+    }
+
+    /**
+     * A consumer without a group reads its prefetched response only at its next poll. It fetches that again after a close, whereas
+     * all other consumers would wait for the memory.
+     */
+    private void watchWrite(ChannelPromise write, Frame source, long previousUnsentBytes) {
+        var timer = channel.eventLoop()
+                .schedule(
+                        () -> {
+                            long unsentBytes = countUnsentBytes();
+                            if (unsentBytes == previousUnsentBytes && source.holdsScarceMemory()) {
+                                closeConnection(new CloseException(
+                                        CloseReason.MEMORY,
+                                        "It has read nothing of a response for " + STALLED_WRITE_MS
+                                                + " ms, while the budget for responses is exhausted"));
+                            } else {
+                                watchWrite(write, source, unsentBytes);
+                            }
+                        },
+                        STALLED_WRITE_MS,
+                        TimeUnit.MILLISECONDS);
+        write.addListener(unused -> timer.cancel(false));
+    }
+
+    private long countUnsentBytes() {
+        ChannelOutboundBuffer buffer = channel.unsafe().outboundBuffer();
+        return buffer == null ? 0 : buffer.totalPendingWriteBytes() - buffer.currentProgress();
     }
 
     private void writeToken(byte[] token, ChannelPromise promise) {

@@ -32,6 +32,11 @@ public final class Frame {
         }
     }
 
+    /** Returns whether this frame holds a part of a budget for which other messages can be waiting. */
+    boolean holdsScarceMemory() {
+        return budget != null && reservedBytes > 0 && !budget.hasRoomForLargeMessage();
+    }
+
     /** Must be called exactly once. */
     public void release() {
         if (budget != null && reservedBytes > 0) {

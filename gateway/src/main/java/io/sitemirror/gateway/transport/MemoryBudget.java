@@ -34,6 +34,10 @@ final class MemoryBudget {
         return availableBytes.get() > getReserveBytes(bytes);
     }
 
+    boolean hasRoomForLargeMessage() {
+        return hasRoom(LARGE_MESSAGE_BYTES);
+    }
+
     long getUsedBytes() {
         return totalBytes - availableBytes.get();
     }

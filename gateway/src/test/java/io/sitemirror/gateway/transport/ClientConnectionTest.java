@@ -166,6 +166,40 @@ class ClientConnectionTest {
         }
     }
 
+    /** The gateway's own port is the broker. The budget admits one large response at a time. */
+    @Test
+    void clientThatDoesNotReadItsResponseYieldsTheBudget() throws Exception {
+        listen(new Limits(10, 10, MAX_REQUEST_BYTES, 1, Duration.ofHours(1), Duration.ofHours(1)));
+        int responseBytes = 32 << 20;
+        responder = request -> completedFuture(
+                request.createReply(new SaslAuthenticateResponseData().setAuthBytes(new byte[responseBytes])));
+        AtomicInteger relayedCount = new AtomicInteger();
+        int gatewayPort = loops.listen(
+                new HostPort("127.0.0.1", 0),
+                null,
+                client -> client.connectBroker(new HostPort("127.0.0.1", port), null, () -> {})
+                        .thenApply(broker -> createHandler(request -> broker.sendRetainedRequest(
+                                        request.body(), 2, "test")
+                                .thenApply(response -> {
+                                    relayedCount.incrementAndGet();
+                                    return new Reply(
+                                            new SaslAuthenticateResponseData().setAuthBytes(new byte[responseBytes]),
+                                            (short) 2,
+                                            response.frame());
+                                }))));
+        try (RawClient sleeping = RawClient.connect(gatewayPort);
+                RawClient reading = RawClient.connect(gatewayPort)) {
+            sleeping.writeBytes(sleeping.encodeRequest(new SaslAuthenticateRequestData(), 2));
+            await().until(() -> relayedCount.get() == 1);
+
+            assertThat(reading.sendRequest(new SaslAuthenticateRequestData(), 2, SaslAuthenticateResponseData.class)
+                            .authBytes()
+                            .length)
+                    .isEqualTo(responseBytes);
+        }
+        assertThat(listProblemSubjects()).contains("memory");
+    }
+
     @Test
     void closeOfAClientDoesNotWaitForItsJoin() throws Exception {
         listen(Limits.DEFAULT);
@@ -425,11 +459,15 @@ class ClientConnectionTest {
     }
 
     private RequestHandler createHandler() {
+        return createHandler(request -> responder.apply(request));
+    }
+
+    private RequestHandler createHandler(Function<Request, CompletableFuture<Reply>> answerRequest) {
         return new RequestHandler() {
             @Override
             public CompletableFuture<Reply> handleRequest(Request request) {
                 startedCount.incrementAndGet();
-                return responder.apply(request);
+                return answerRequest.apply(request);
             }
 
             @Override
