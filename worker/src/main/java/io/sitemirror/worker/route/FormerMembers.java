@@ -6,11 +6,13 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.GroupListing;
 import org.apache.kafka.clients.admin.ListGroupsOptions;
 import org.apache.kafka.clients.admin.MemberDescription;
+import org.apache.kafka.clients.admin.MemberToRemove;
 import org.apache.kafka.clients.admin.RemoveMembersFromConsumerGroupOptions;
 import org.apache.kafka.common.GroupState;
 import org.apache.kafka.common.KafkaException;
@@ -36,7 +38,8 @@ public final class FormerMembers {
     }
 
     /**
-     * Removes the members of each group at the route's new site that has only members of that route. A member that is
+     * Removes the members of each group at the route's new site that has only members of that route, and the route's
+     * static members of any other, which would be fenced when they return with another member ID. A member that is
      * still running rejoins. A failure is logged, because it only delays the group.
      */
     public static void removeMembers(Admin admin, Route route) {
@@ -49,15 +52,11 @@ public final class FormerMembers {
             for (var entry :
                     admin.describeConsumerGroups(groupIds).describedGroups().entrySet()) {
                 try {
-                    Collection<MemberDescription> members =
-                            entry.getValue().get().members();
-                    if (!members.isEmpty() && members.stream().allMatch(member -> isRouteMember(member, route))) {
-                        removals.put(
-                                entry.getKey(),
-                                admin.removeMembersFromConsumerGroup(
-                                                entry.getKey(), new RemoveMembersFromConsumerGroupOptions())
-                                        .all());
-                    }
+                    selectRemoval(entry.getValue().get().members(), route)
+                            .ifPresent(options -> removals.put(
+                                    entry.getKey(),
+                                    admin.removeMembersFromConsumerGroup(entry.getKey(), options)
+                                            .all()));
                 } catch (ExecutionException | KafkaException e) {
                     logFailure(entry.getKey(), route, e);
                 }
@@ -94,6 +93,22 @@ public final class FormerMembers {
             }
         });
         return routeGroupIds.stream().sorted().toList();
+    }
+
+    /** Kafka's admin client names a single member only by its instance ID. */
+    private static Optional<RemoveMembersFromConsumerGroupOptions> selectRemoval(
+            Collection<MemberDescription> members, Route route) {
+        if (!members.isEmpty() && members.stream().allMatch(member -> isRouteMember(member, route))) {
+            return Optional.of(new RemoveMembersFromConsumerGroupOptions());
+        }
+        List<MemberToRemove> staticMembers = members.stream()
+                .filter(member -> isRouteMember(member, route))
+                .flatMap(member -> member.groupInstanceId().stream())
+                .map(MemberToRemove::new)
+                .toList();
+        return staticMembers.isEmpty()
+                ? Optional.empty()
+                : Optional.of(new RemoveMembersFromConsumerGroupOptions(staticMembers));
     }
 
     private static boolean isRouteMember(MemberDescription member, Route route) {
