@@ -27,6 +27,7 @@ final class SiteWatcher implements AutoCloseable {
     private static final Duration MIN_ACL_INTERVAL = Duration.ofMillis(200);
     private static final Duration MAX_ACL_INTERVAL = Duration.ofSeconds(5);
 
+    private static final Duration CERTIFICATE_INTERVAL = Duration.ofSeconds(30);
     private static final int PROBE_TIMEOUT_MS = 3_000;
 
     private final BackgroundThread thread;
@@ -40,6 +41,7 @@ final class SiteWatcher implements AutoCloseable {
     private volatile @Nullable String refusal;
     private volatile boolean reachable;
     private volatile boolean aclsListed = true;
+    private long certificateCheckDueNanos = System.nanoTime();
 
     /** {@code onVerdict} runs whenever {@link #getRefusal} has changed. */
     SiteWatcher(Deployment deployment, String site, ProblemRegistry problems, Runnable onVerdict) {
@@ -98,11 +100,24 @@ final class SiteWatcher implements AutoCloseable {
         long startNanos = System.nanoTime();
         applyVerdict(RouteSecurity.checkProperties(Map.of(site, getProperties())).stream()
                 .findFirst()
-                .or(() -> RouteSecurity.checkAcls(admin, site)));
+                .or(() -> RouteSecurity.checkAcls(admin, site))
+                .or(this::checkClientCertificate));
         aclsListed = true;
         long intervalNanos = ACL_INTERVAL_FACTOR * (System.nanoTime() - startNanos);
         LockSupport.parkNanos(
                 Math.max(MIN_ACL_INTERVAL.toNanos(), Math.min(intervalNanos, MAX_ACL_INTERVAL.toNanos())));
+    }
+
+    /** Each check is a new login, so an acceptance is reused for a while. */
+    private Optional<Problem> checkClientCertificate() {
+        if (System.nanoTime() - certificateCheckDueNanos < 0) {
+            return Optional.empty();
+        }
+        Optional<Problem> verdict = RouteSecurity.checkClientCertificate(getProperties(), site);
+        if (verdict.isEmpty()) {
+            certificateCheckDueNanos = System.nanoTime() + CERTIFICATE_INTERVAL.toNanos();
+        }
+        return verdict;
     }
 
     private void reloadFiles() {

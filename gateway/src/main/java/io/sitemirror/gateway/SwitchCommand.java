@@ -77,7 +77,9 @@ final class SwitchCommand implements Callable<Integer> {
     private static void requireAcceptedAcls(Deployment deployment, String site) throws IOException {
         Admin admin = deployment.getClients(site).createAdmin("switch");
         try {
-            Optional<Problem> refusal = RouteSecurity.checkAcls(admin, site);
+            Optional<Problem> refusal = RouteSecurity.checkAcls(admin, site)
+                    .or(() -> RouteSecurity.checkClientCertificate(
+                            deployment.getConfig(site).getSite(site).kafkaProperties(), site));
             if (refusal.isPresent()) {
                 throw new IOException("Gateways refuse site " + site + ". "
                         + refusal.get().cause() + " " + refusal.get().fix());

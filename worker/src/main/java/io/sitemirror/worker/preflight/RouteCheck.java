@@ -38,6 +38,8 @@ public final class RouteCheck {
     static void checkAcls(MirrorConfig config, String site, Admin admin, Findings findings) {
         if (config.routes().values().stream().anyMatch(route -> route.sites().contains(site))) {
             RouteSecurity.checkAcls(admin, site)
+                    .or(() -> RouteSecurity.checkClientCertificate(
+                            config.getSite(site).kafkaProperties(), site))
                     .ifPresent(refusal ->
                             findings.addFailure(CHECK, "Gateways refuse this site. " + refusal.cause(), refusal.fix()));
         }

@@ -70,7 +70,8 @@ public final class ElectionService implements AutoCloseable {
             Map<String, String> properties =
                     context.config().get().getSite(site).kafkaProperties();
             return !RouteSecurity.checkProperties(Map.of(site, properties)).isEmpty()
-                    || RouteSecurity.checkAcls(context.admin(), site).isPresent();
+                    || RouteSecurity.checkAcls(context.admin(), site).isPresent()
+                    || RouteSecurity.checkClientCertificate(properties, site).isPresent();
         }
 
         @Override

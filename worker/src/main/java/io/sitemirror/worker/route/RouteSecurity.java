@@ -2,8 +2,10 @@ package io.sitemirror.worker.route;
 
 import static java.util.Objects.requireNonNull;
 
+import io.sitemirror.worker.kafka.KafkaClients;
 import io.sitemirror.worker.status.Problem;
 import io.sitemirror.worker.topic.admin.TopicAdmin;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -15,10 +17,12 @@ import java.util.Optional;
 import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeAclsOptions;
+import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclBindingFilter;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.SecurityDisabledException;
+import org.apache.kafka.common.errors.SslAuthenticationException;
 import org.apache.kafka.common.security.auth.SecurityProtocol;
 
 /**
@@ -78,6 +82,35 @@ public final class RouteSecurity {
                     "Use SASL at all sites of the route."));
         }
         return refusals;
+    }
+
+    /**
+     * Returns why gateways refuse a site whose listener has SASL, and also requires the certificate in {@code kafkaProperties}.
+     *
+     * @throws KafkaException if the brokers do not answer
+     */
+    public static Optional<Problem> checkClientCertificate(Map<String, String> kafkaProperties, String site) {
+        Map<String, Object> properties = new HashMap<>(kafkaProperties);
+        if (getProtocol(kafkaProperties) != SecurityProtocol.SASL_SSL
+                || !properties.keySet().removeIf(name -> name.startsWith("ssl.key"))) {
+            return Optional.empty();
+        }
+        Admin admin = new KafkaClients(properties).createAdmin("certificate-probe");
+        try {
+            TopicAdmin.getResult(admin.describeCluster(new DescribeClusterOptions().timeoutMs(TIMEOUT_MS))
+                    .clusterId());
+            return Optional.empty();
+        } catch (SslAuthenticationException e) {
+            return Optional.of(
+                    new Problem(
+                            PROBLEM_KIND,
+                            site,
+                            "The brokers of site " + site
+                                    + " refuse a TLS handshake without a client certificate, which a gateway cannot pass on.",
+                            "Give the site a SASL_SSL listener whose ssl.client.auth is not required, and use it in the configuration."));
+        } finally {
+            admin.close(Duration.ZERO);
+        }
     }
 
     /**
