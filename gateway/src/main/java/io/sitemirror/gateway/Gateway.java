@@ -90,6 +90,8 @@ public final class Gateway implements AutoCloseable {
             reason = "The gateway has not loaded site " + route.activeSite() + ", which needs its brokers and workers.";
         } else if (route != null && reason == null && (loadedSite == null || !loadedSite.hasResponsiveWorker())) {
             reason = "No worker of the active site " + route.activeSite() + " answers, so consumers cannot start.";
+        } else if (reason == null && loadedSite != null) {
+            reason = loadedSite.findOriginRefusal();
         }
         return new GatewayStatus(
                 routeName,

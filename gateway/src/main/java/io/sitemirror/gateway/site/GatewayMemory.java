@@ -48,7 +48,7 @@ public final class GatewayMemory implements AutoCloseable {
     }
 
     /** Returns whether the witness has the entries that {@code site} would have lost in a restore. */
-    boolean hasEvidenceAbout(String site) {
+    private boolean hasEvidenceAbout(String site) {
         List<Boolean> loaded = tails.entrySet().stream()
                 .filter(entry -> !entry.getKey().equals(site))
                 .map(entry -> entry.getValue().getLoaded().isDone())
@@ -58,9 +58,19 @@ public final class GatewayMemory implements AutoCloseable {
                         && (loaded.contains(true) || unrestoredSites.contains(site)));
     }
 
-    /** Records that {@code site} was not restored before now. The witness sees a later restore by itself. */
-    void markUnrestored(String site) {
-        unrestoredSites.add(site);
+    /** Once {@code site} is marked as not restored, the witness sees a later restore by itself. */
+    OriginAdmission.Evidence getEvidence(String site) {
+        return new OriginAdmission.Evidence() {
+            @Override
+            public boolean isSufficient() {
+                return hasEvidenceAbout(site);
+            }
+
+            @Override
+            public void markUnrestored() {
+                unrestoredSites.add(site);
+            }
+        };
     }
 
     @Override
