@@ -23,6 +23,11 @@ record ClampedCommit(String site, long offset, long position) {
                         matcher.group(1), Long.parseLong(matcher.group(2)), Long.parseLong(matcher.group(3)));
     }
 
+    /** Returns what the client has committed, if {@code metadata} is stored. */
+    static @Nullable String selectClientMetadata(@Nullable String metadata) {
+        return parseMetadata(metadata) == null ? metadata : "";
+    }
+
     String toMetadata() {
         return PREFIX + site + "/" + offset + "/" + position;
     }

@@ -100,7 +100,7 @@ final class CommitCheck {
 
     /** Decides about a position without a lookup. Dropping an advance costs repeats, but dropping a rewind would skip its replay. */
     static Decision decideUnlocated(PartitionLog log, long position, StartResolver.Start start) {
-        return StartResolver.isUnreadable(log, start.facts()) && position >= start.position()
+        return UnreadableStarts.isUnreadable(log, start.facts()) && position >= start.position()
                 ? DEFERRED
                 : new Decision(Action.RETRY, -1, -1, false, false);
     }

@@ -257,7 +257,7 @@ final class OffsetCommitHandler {
             if (failure instanceof AmbiguousPositionException) {
                 return completedFuture(check.returnToStart(committer, commit.log, position, start));
             }
-            if (failure != null || StartResolver.isUnreadable(commit.log, start.facts())) {
+            if (failure != null || UnreadableStarts.isUnreadable(commit.log, start.facts())) {
                 return completedFuture(CommitCheck.decideUnlocated(commit.log, position, start));
             }
             if (position == CommitCheck.LOG_END) {

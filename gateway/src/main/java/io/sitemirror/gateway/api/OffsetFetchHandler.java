@@ -190,7 +190,7 @@ final class OffsetFetchHandler {
                     && !(start.position() == StartResolver.NO_POSITION && ranElsewhere)) {
                 return completedFuture(start);
             }
-            return StartResolver.isUnreadable(log, start.facts())
+            return UnreadableStarts.isUnreadable(log, start.facts())
                     ? completedFuture(start.withPositions(VirtualOffsets.BEGINNING, StartResolver.NO_POSITION))
                     : context.site()
                             .lookup()

@@ -4,9 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import io.sitemirror.client.OriginPosition;
 import io.sitemirror.gateway.log.PartitionLog;
-import io.sitemirror.gateway.log.Provenance;
 import io.sitemirror.gateway.numbering.VirtualOffsets;
 import io.sitemirror.worker.history.HistoryCodec;
 import io.sitemirror.worker.proto.GatewayQuery;
@@ -193,11 +191,6 @@ final class StartResolver {
                 });
     }
 
-    /** Returns whether no lookup in {@code log} can succeed until an operator or a broker acts. */
-    static boolean isUnreadable(PartitionLog log, PartitionStart facts) {
-        return log.getLeaderId() < 0 || facts.getExcluded();
-    }
-
     /**
      * Returns whether a consumer that continues from {@code position} passes records which the group may never have received,
      * because they are in a lost tail or a former topic that another site lacks.
@@ -256,16 +249,11 @@ final class StartResolver {
                     new Start(committedOffset, NO_POSITION, 0, committedOffset, commit.metadata(), facts));
         }
         if (facts.getExcluded()) {
-            // If the topic is mirrored later, its first unread record has at least this number.
-            long position =
-                    !log.isCopy() && VirtualOffsets.isEncodable(0, commit.committedLeaderEpoch(), committedOffset)
-                            ? VirtualOffsets.encodeOffset(0, commit.committedLeaderEpoch(), committedOffset)
-                            : VirtualOffsets.BEGINNING;
-            return completedFuture(createUnlocatedStart(position, commit, facts));
+            return completedFuture(UnreadableStarts.createExcludedStart(log, commit, facts));
         }
         String pendingCause = findPendingCause(committedOffset, facts);
         if (log.getLeaderId() < 0 && (committedOffset >= 0 || pendingCause != null)) {
-            return resolveLeaderlessStart(log, commit, facts, pendingCause == null);
+            return UnreadableStarts.resolveLeaderlessStart(log, commit, facts, pendingCause == null);
         }
         if (pendingCause != null) {
             return failedFuture(new KafkaException("Its position is not current: " + pendingCause));
@@ -276,7 +264,8 @@ final class StartResolver {
         }
         boolean replaced = facts.hasTranslatedOffset() && facts.getTranslatedOffset() != committedOffset;
         long localOffset = replaced ? facts.getTranslatedOffset() : committedOffset;
-        String metadata = removeClampedCommit(replaced ? facts.getTranslatedMetadata() : commit.metadata());
+        String metadata =
+                ClampedCommit.selectClientMetadata(replaced ? facts.getTranslatedMetadata() : commit.metadata());
         return context.site()
                 .lookup()
                 .findCommittedPosition(log, localOffset, replaced ? -1 : commit.committedLeaderEpoch())
@@ -297,39 +286,6 @@ final class StartResolver {
                 : null;
     }
 
-    /**
-     * A position in origin coordinates needs no lookup. Like one from another site, it is checked for unread records at the
-     * first commit after the leader's return.
-     */
-    private CompletableFuture<Start> resolveLeaderlessStart(
-            PartitionLog log, OffsetFetchResponsePartition commit, PartitionStart facts, boolean current) {
-        long offset = commit.committedOffset();
-        OriginPosition origin;
-        if (current && facts.getLocal() && !log.isCopy() && commit.committedLeaderEpoch() >= 0) {
-            origin = new OriginPosition(log.getPartition().topicId(), commit.committedLeaderEpoch(), offset);
-        } else {
-            origin = facts.hasCheckpoint() ? HistoryCodec.decodePosition(facts.getCheckpoint()) : null;
-        }
-        if (origin == null ? offset <= 0 : origin.offset() == 0) {
-            return completedFuture(createUnlocatedStart(VirtualOffsets.BEGINNING, commit, facts));
-        }
-        return log.getProvenance().refresh(Provenance.Currency.KNOWN).thenApply(unused -> {
-            long position = origin == null || origin.leaderEpoch() < 0
-                    ? NO_POSITION
-                    : log.findPosition(Math.max(0, offset), origin);
-            if (position < 0) {
-                throw new KafkaException("It has no leader, and the workers know no checkpoint for offset " + offset);
-            }
-            return createUnlocatedStart(position, commit, facts);
-        });
-    }
-
-    private static Start createUnlocatedStart(
-            long position, OffsetFetchResponsePartition commit, PartitionStart facts) {
-        return new Start(
-                position, NO_POSITION, 0, commit.committedOffset(), removeClampedCommit(commit.metadata()), facts);
-    }
-
     /** Returns the position that {@code commit} has stored beyond the copy, unless another site has rewound the group. */
     private long findClampedPosition(OffsetFetchResponsePartition commit, PartitionStart facts) {
         ClampedCommit clamped = ClampedCommit.parseMetadata(commit.metadata());
@@ -340,10 +296,6 @@ final class StartResolver {
                         && !facts.getBeforeGap()
                 ? clamped.position()
                 : NO_POSITION;
-    }
-
-    private static @Nullable String removeClampedCommit(@Nullable String metadata) {
-        return ClampedCommit.parseMetadata(metadata) == null ? metadata : "";
     }
 
     /** Returns whether a group without an offset in {@code log} has already started, so that its reset policy could skip records. */

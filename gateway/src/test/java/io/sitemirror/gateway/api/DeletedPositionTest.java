@@ -100,6 +100,18 @@ class DeletedPositionTest extends GroupScenario {
                 () -> assertThat(listLatestOffset()).as("end offset").isEqualTo(LOG_END));
     }
 
+    /** The gateway then knows as little as another one, or as itself after a switch. */
+    @Test
+    void resetAfterTheFetchingConnectionHasEndedGetsTheLogStart() throws Exception {
+        fetchRecords(reader, DELETED);
+        reader.close();
+
+        expectFailure(
+                "gateway-reset-depends-on-connection",
+                "reset position",
+                () -> assertThat(listLatestOffset()).as("reset position").isEqualTo(LOG_START));
+    }
+
     private long listLatestOffset() throws Exception {
         return listOffset(ORIGIN_PARTITION, ListOffsetsRequest.LATEST_TIMESTAMP);
     }

@@ -3,6 +3,7 @@ package io.sitemirror.gateway.api;
 import static io.sitemirror.gateway.api.SimulatedSite.COPY_PARTITION;
 import static io.sitemirror.gateway.api.SimulatedSite.callSession;
 import static io.sitemirror.gateway.testing.SimulatedLog.toPosition;
+import static io.sitemirror.testing.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.gateway.log.LocalPrefix;
@@ -259,6 +260,21 @@ class OffsetCommitHandlerTest extends GroupScenario {
         request.topics().get(0).partitions().get(0).setCommittedOffset(IN_REPLACEMENT);
         assertThat(sendCommit(request)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
         assertThat(site.getCopyOffset()).isEqualTo(5);
+    }
+
+    @Test
+    void prefetchedRecordsDoNotPassALostTailAfterAReconnection() throws Exception {
+        site.storeCopyOffset(4);
+        replaceTail();
+        commitPosition(toPosition(105));
+        site.startEditor = start -> start.setLocal(true).setRunning(true);
+        reconnect();
+        commitPosition(IN_REPLACEMENT);
+
+        expectFailure(
+                "gateway-prefetched-records-pass-former-topic",
+                "stored offset",
+                () -> assertThat(site.getCopyOffset()).as("stored offset").isEqualTo(5));
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.sitemirror.gateway.api;
 
 import static io.sitemirror.gateway.api.SimulatedSite.ORIGIN_PARTITION;
 import static io.sitemirror.gateway.testing.SimulatedLog.toPosition;
+import static io.sitemirror.testing.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginPosition;
@@ -86,6 +87,19 @@ class PartitionIsolationTest extends GroupScenario {
         site.deniedTopics.add("harbor.orders");
 
         assertThat(Errors.forCode(fetchCommit(PLACEHOLDER).errorCode())).isEqualTo(Errors.NONE);
+    }
+
+    @Test
+    void leaderlessPartitionWithoutALeaderEpochOrCheckpointHasAStart() {
+        site.storeOriginOffset(4, -1);
+        removeLeader();
+
+        expectFailure(
+                "gateway-one-partition-blocks-consumer",
+                "error",
+                () -> assertThat(fetchCommit(ORIGIN_PARTITION).errorCode())
+                        .as("error")
+                        .isZero());
     }
 
     private void removeLeader() {

@@ -3,6 +3,7 @@ package io.sitemirror.gateway.api;
 import static io.sitemirror.gateway.api.SimulatedSite.COPY_PARTITION;
 import static io.sitemirror.gateway.api.SimulatedSite.ORIGIN_PARTITION;
 import static io.sitemirror.gateway.testing.SimulatedLog.toPosition;
+import static io.sitemirror.testing.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginPosition;
@@ -141,5 +142,31 @@ class PositionEquivalenceTest extends GroupScenario {
 
         assertThat(site.commits.get(SimulatedSite.LOCAL_COPY).committedMetadata())
                 .isEqualTo("batch 7");
+    }
+
+    @Test
+    void groupWithMetadataGetsBackItsCommitBeyondTheCopy() throws Exception {
+        site.copy.appendCopies(0, 100, 10);
+        OffsetCommitRequestData request = SampleRequests.createCommit(COPY_PARTITION, toPosition(5_000));
+        request.topics().get(0).partitions().get(0).setCommittedMetadata("batch 7");
+        sendCommit(request);
+
+        expectFailure(
+                "gateway-rejoin-repeats-stranded-records",
+                "position",
+                () -> assertThat(fetchPosition()).as("position").isEqualTo(toPosition(5_000)));
+    }
+
+    /** Another gateway has accepted the commit whose checkpoint has passed the marker at 5,000. */
+    @Test
+    void commitThatAnotherGatewayHasAcceptedIsNoRewind() throws Exception {
+        site.copy.appendCopies(0, 100, 10);
+        clampCheckpoint(0, 0, 5_001);
+        commitPosition(toPosition(5_000));
+
+        expectFailure(
+                "gateway-unchanged-commit-rewinds",
+                "stored offset",
+                () -> assertThat(site.getCopyOffset()).as("stored offset").isEqualTo(10));
     }
 }
