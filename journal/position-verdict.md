@@ -34,7 +34,7 @@ not yet discovered is no evidence of a plain subscription; that guess had told p
 ## One-way flows
 
 A key in `flows` would have left the default wrong. The origin is now protected like an owner: it keeps its offsets of a group that has run
-there until `failover --to`. A group that had never run there first still got positions, because without them a return with `latest` would skip. It [now gets the log start](bugs/owner-follows-in-some-partitions.md).
+there until `failover --to`. A group that has never run there still gets positions, because without them a return with `latest` would skip.
 
 ## Pipelines
 

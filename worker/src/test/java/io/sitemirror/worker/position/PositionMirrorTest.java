@@ -235,9 +235,6 @@ class PositionMirrorTest extends PositionScenario {
         mesh.advanceSeconds(1);
         east.commitPosition("other", ORIGIN, 30);
         mesh.advanceSeconds(3);
-        assertThat(north.fetchPosition("other", ORIGIN)).isZero();
-        north.resolveConflicts("other");
-        mesh.advanceSeconds(3);
         assertThat(north.fetchPosition("other", ORIGIN)).isEqualTo(30);
         assertThat(harbor.workers)
                 .flatMap(worker -> worker.mirror.getRunningShards())

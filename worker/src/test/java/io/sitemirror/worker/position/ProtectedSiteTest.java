@@ -81,10 +81,23 @@ class ProtectedSiteTest extends TwoPartitionScenario {
         assertPositions(2, 0, 900, 900);
     }
 
-    @ParameterizedTest
-    @MethodSource("listSettings")
-    void groupThatHasRunOnlyElsewhereNeedsAFailover(String settings) {
-        configure(settings);
+    @Test
+    void originOfAOneWayFlowIsProtectedFromTheFirstRunOfAGroupThere() {
+        configure(listSettings()[1]);
+        runMembers(east, 200, 200);
+        assertPositions(IDLE, 200, 200, 200);
+        commitPosition(north, BUSY, 300);
+        mesh.advanceSeconds(10);
+
+        runMembers(east, 900, 900);
+
+        assertPositions(BUSY, 300, 900, 900);
+        assertPositions(IDLE, 200, 900, 900);
+    }
+
+    @Test
+    void ownerAtWhichTheGroupHasNeverRunNeedsAFailover() {
+        configure(listSettings()[0]);
         runMembers(east, 900, 900);
         assertPositions(IDLE, 0, 900, 900);
 

@@ -177,7 +177,8 @@ final class CheckpointSelector {
 
     /**
      * A site in a conflict takes no other site's position. Neither does an owner, nor the origin of a one-way flow from its
-     * target, unless an operator has moved the group there. A log end for {@code groups.latest} is no site's position.
+     * target once the group has run there, unless an operator has moved the group there. A log end for {@code groups.latest}
+     * is no site's position.
      */
     static List<Version> listAcceptedVersions(Group group, Position position, LogView log) {
         GroupSettings settings = group.settings;
@@ -191,7 +192,7 @@ final class CheckpointSelector {
             return Selection.filter(
                     all, version -> (version.site().equals(site) && !version.fallback()) || isLatestSeed(version));
         }
-        TopicView topic = protects ? log.findTopic() : null;
+        TopicView topic = protects && group.hasRunHere() ? log.findTopic() : null;
         return topic != null && topic.originSite().equals(site)
                 ? Selection.filter(
                         all, version -> !settings.oneWayTargets().contains(version.site()) || isLatestSeed(version))

@@ -41,6 +41,9 @@ public class Group {
     /** By site, the number of positions whose own versions show it in a conflict. Immutable, because most groups share it. */
     private Map<String, Integer> conflictCounts = Map.of();
 
+    /** The positions that have a version of this site. */
+    int ownVersionCount;
+
     int offsetCount;
     int seedCount;
     int speculativeSeedCount;
@@ -120,6 +123,10 @@ public class Group {
     /** Returns the current versions of {@code position}, also if only other positions show the group's conflict. */
     public final Selection selectVersions(Position position) {
         return Selection.of(position.listVersions(), settings, conflictSites);
+    }
+
+    final boolean hasRunHere() {
+        return ownVersionCount > 0 || !local.runTopics.isEmpty();
     }
 
     /** Adds {@code count} for each participant of the conflict that {@code versions}, those of one position, show. */

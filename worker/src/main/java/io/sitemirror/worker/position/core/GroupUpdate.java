@@ -21,6 +21,7 @@ final class GroupUpdate {
     private final GroupFacts formerFacts;
     private final LocalFacts formerLocal;
     private final int formerUncheckedCount;
+    private final boolean hadRunHere;
     private int groupChanges;
 
     GroupUpdate(Group group, GroupListener listener) {
@@ -31,6 +32,7 @@ final class GroupUpdate {
         site = settings.site();
         formerFacts = group.facts;
         formerLocal = local.copy();
+        hadRunHere = group.hasRunHere();
         formerUncheckedCount = group.uncheckedRemovalCount;
     }
 
@@ -121,7 +123,7 @@ final class GroupUpdate {
         }
         countFlags(former, -1);
         countFlags(position, 1);
-        countConflicts(former, position);
+        countVersions(former, position);
         int changes = (findChanges(former, position) | addedChanges) & ~omittedChanges;
         if (changes != 0) {
             listener.onChange(group, index, changes);
@@ -152,7 +154,9 @@ final class GroupUpdate {
         } else {
             group.facts = formerFacts;
         }
-        if (group.updateConflictSites() || local.moveAccepted != formerLocal.moveAccepted) {
+        if (group.updateConflictSites()
+                || local.moveAccepted != formerLocal.moveAccepted
+                || (settings.protectsOffsets() && group.hasRunHere() != hadRunHere)) {
             invalidatePositions(0);
         }
         if (formerUncheckedCount > 0 && group.uncheckedRemovalCount == 0) {
@@ -177,13 +181,21 @@ final class GroupUpdate {
         group.speculativeSeedCount += position.hasFlag(Flag.SEED_SPECULATIVE) ? count : 0;
     }
 
-    private void countConflicts(Position former, Position position) {
+    private void countVersions(Position former, Position position) {
         List<Version> formerVersions = former.listVersions();
         List<Version> versions = position.listVersions();
         if (!versions.equals(formerVersions)) {
             group.countConflict(formerVersions, -1);
             group.countConflict(versions, 1);
+            group.ownVersionCount += countOwnVersion(versions) - countOwnVersion(formerVersions);
         }
+    }
+
+    private int countOwnVersion(List<Version> versions) {
+        return Math.min(
+                1,
+                Selection.filter(versions, version -> version.site().equals(site))
+                        .size());
     }
 
     private int findChanges(Position former, Position position) {
