@@ -24,6 +24,9 @@ The request has the new field `passed_record`; a peer of release 0.3.0 answers i
 A late segment needs no mark, because a returned tail has the same shape. A peer offers its segments in their order, as the order of time. In 1,000 seeds, a peer with a late former topic made
 one target repeat records and two miss some silently. Such segments are now hidden from `CopyMatcher` (`OrderedSegments`), and reach a third copy through its own audit.
 
+Other readers of the map were checked only afterwards. Retention took the records before a late tail for replaced ones, and a gateway stops at decreasing origin coordinates.
+Its consumers could only pass late records, so a file with any route keeps the report instead. A gateway passes those that were appended before its route existed.
+
 ## Seeds
 
 `runUnansweredGaps` cuts the holder off in each of two episodes, and requires the passed records if the origin assigns IDs and the topic is not compacted. Of 1,500 seeds, 459 ended with late records and 8 failed:

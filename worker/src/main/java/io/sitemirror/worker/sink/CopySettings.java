@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param retentionMs the origin topic's retention time, or {@link Long#MAX_VALUE} if it is unlimited
  * @param retentionBytes its size limit, or {@link Long#MAX_VALUE} if it is unlimited
  * @param tombstoneRetentionMs its {@code delete.retention.ms}, or {@link Long#MAX_VALUE} if it was never compacted
+ * @param routed whether a gateway may serve the copy, which needs increasing origin coordinates
  */
 record CopySettings(
         RemoteTopic topic,
@@ -27,9 +28,15 @@ record CopySettings(
         AdoptionChoice adoptionChoice,
         long retentionMs,
         long retentionBytes,
-        long tombstoneRetentionMs) {
+        long tombstoneRetentionMs,
+        boolean routed) {
     static CopySettings create(
-            RemoteTopic topic, boolean configured, boolean paused, StartPosition start, AdoptionChoice adoptionChoice) {
+            RemoteTopic topic,
+            boolean configured,
+            boolean paused,
+            StartPosition start,
+            AdoptionChoice adoptionChoice,
+            boolean routed) {
         return new CopySettings(
                 topic,
                 configured,
@@ -38,7 +45,8 @@ record CopySettings(
                 adoptionChoice,
                 topic.origin().getRetentionMs(),
                 topic.origin().getRetentionBytes(),
-                CopyRetention.getTombstoneRetentionMs(topic));
+                CopyRetention.getTombstoneRetentionMs(topic),
+                routed);
     }
 
     /** Returns whether records of {@code partition} should be requested from the origin. */

@@ -296,6 +296,7 @@ final class PassedGapAudit implements PeerSearch.Listener {
     private boolean mayCopyLate() {
         CopySettings current = settings.get();
         return current.isEnabledForPeers()
+                && !current.routed()
                 && !current.topic().origin().isCompacted()
                 && current.topic().history().compactionEndedMs() == 0
                 && queue.getCopiedPosition() != null

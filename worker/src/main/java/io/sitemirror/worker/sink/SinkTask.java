@@ -180,7 +180,8 @@ final class SinkTask {
                 TopicNames.isCopiedTo(config.get(), site, origin),
                 rule.paused() || heldCopies.contains(topic),
                 rule.start(),
-                config.get().migration().getAdoptionChoice(topic.name()));
+                config.get().migration().getAdoptionChoice(topic.name()),
+                !config.get().routes().isEmpty());
         for (int index = 0; index < topic.partitionCount(); index++) {
             SinkShardId shard =
                     new SinkShardId(origin.site(), SiteAssignment.getShard(origin.name(), index, shardCount));

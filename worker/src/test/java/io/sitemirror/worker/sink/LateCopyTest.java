@@ -8,13 +8,17 @@ import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.offsetsync.ConvertedCommit;
 import io.sitemirror.worker.offsetsync.LocalPosition;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
+import io.sitemirror.worker.offsetsync.map.CopyLayout;
+import io.sitemirror.worker.offsetsync.map.OffsetMap;
 import io.sitemirror.worker.sink.ThreeSiteFixture.Site;
 import io.sitemirror.worker.status.Incident;
+import io.sitemirror.worker.testing.TestConfigs;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -154,6 +158,35 @@ class LateCopyTest {
         sites.advanceMillis(60_000);
 
         assertCopiesComplete();
+    }
+
+    /** A gateway needs increasing origin coordinates, so its consumers could not read late records. */
+    @Test
+    void onlyReportsThePassedRecordsIfARouteIsConfigured() {
+        sites.harbor.config.set(TestConfigs.createThreeSites("routes: {default: {sites: [north, east]}}"));
+        passRecords(Loss.TAIL_AFTER_THE_COPY, 2);
+        sites.network.healAll();
+        sites.advanceMillis(40_000);
+
+        assertThat(partition.getCopiedNumbers(sites.harbor)).doesNotContain(LOST_END - 1);
+        assertThat(sites.harbor.getProblemKinds()).contains(Incident.RECORDS_ONLY_AT_PEER);
+    }
+
+    @Test
+    void retentionTakesOnlyTheLateRecordsForReplacedOnes() {
+        passRecords(Loss.TAIL_AFTER_THE_COPY, 2);
+        sites.network.healAll();
+        sites.advanceMillis(30_000);
+        appendRecords(2);
+        sites.advanceMillis(15_000);
+        TopicIdPartition copy = new TopicIdPartition(sites.harbor.getLog(0).getTopicId(), getPartition(sites.harbor));
+        OffsetMap map = (OffsetMap)
+                waitForResult(() -> sites.harbor.workers[0].translator().findStoredMap(copy));
+
+        assertThat(CopyLayout.create(map, null, partition.getOriginLog().getTopicId())
+                        .sections())
+                .extracting(CopyLayout.Section::hasReplacedRecords)
+                .containsExactly(false, true, false);
     }
 
     private void passRecords(Loss loss, int replacementCount) {
