@@ -7,6 +7,7 @@ Fixed while the former site answers. **Found by** benchmarks, and by an independ
 **Cause.** The gateway closed all connections at once, so producers retried writes that the former site had stored.
 
 **Fix.** A producer's connection starts no further request, and closes 200 ms after its last answer, or after 2 s.
+Four switches under three librdkafka producers stored 19 of 36,316 writes twice before the fix, and 0 of 29,216 after it, in one run each.
 
 For a site that does not answer, no fix exists. It has stored the write or not, and the gateway and all other sites see the same in both histories. Dropping the retry would lose the write in one of them.
 

@@ -8,6 +8,7 @@ Fixed for clients without commit metadata. **Found by** an operator's drill, and
 
 **Fix.** Such a commit gets the position as its metadata (`ClampedCommit`), if the client has none. It is atomic with the offset, every gateway reads it, and any later commit or reset replaces it.
 It applies only at its site and offset, and not after another site's rewind. Like a checkpoint, it passes no lost tail.
+A Java member repeated all 50 stranded records before the fix, and none after it, in one run each.
 
 | Rejected | Reason |
 |---|---|

@@ -12,7 +12,7 @@ Fixed within one gateway, and for KafkaJS across gateways. **Found by** an indep
 | franz-go | It asks on another connection. | One other connection of the client ID gets the log start while the fetch is out of range. More would let a stuck consumer mislead all clients with a default ID. |
 | Sarama | It compares its offset with the bounds, and never fetches there. | A classic member's OffsetFetch notes a deleted start, and one connection of its client ID then gets the log start. |
 
-franz-go and Sarama were not run; the tests send their requests. They still skip if the two requests reach different gateways, as does any client whose gateway or site changes between them.
+Sarama 1.22.1 received 0 of 50 retained records before the fix, and all after it, in one run each. franz-go was not run; the tests send its requests. Both still skip if the two requests reach different gateways, as does any client whose gateway or site changes between them.
 Storing each such reset at all sites, as `PendingResets` does, was not built: a consumer that exits on the error would change `latest` for its client ID for a day.
 
 **Test.** `DeletedPositionTest`, and the two `reset` cases of `OffsetFetchHandlerTest`.
