@@ -35,5 +35,9 @@ The trial is still superseded position by position, because each site must lower
 ## Simulation
 
 `GroupDecisionSimulationTest` tracks what one application has processed, apart from trials and other jobs under its ID. It has idle and late partitions, four kinds of client, `groups.latest`, owners, reloads and conflicts.
+On 0.3.0, one episode of each kind failed in 4 (`RESTART`), 0 (`PLANNED_MOVE`), 19 (`RELOAD`), 10 (`OTHER_JOB`), 10 (`TRIAL`) and 17 (`CONFLICT`) of 19 seeds. At d2903680, 2,000 new seeds of three episodes passed.
 It found that an owner fell back to the log start once another job had replaced the `groups.latest` seed that it held (seed 1041), and that an `assign()` trial at the owner was not counted as a run (seed 556). Both are fixed.
 It permits repeats after another job or trial that has neither members nor leader epochs, whose first commit is [a rewind](bugs/ambiguous-histories.md).
+
+At d2903680, seeds 700000 to 702999 of the position simulation had no skip, lost rewind or false success, and 1,000 of the history simulation passed. Eight had repeats or late positions, seven of them also without these changes.
+The eighth, 702117, is an aborted move whose override now reaches a partition in which the earlier run had no offset. It repeats from the log start, and reports that.

@@ -12,4 +12,4 @@ Committing the log start at once would make a running `latest` consumer replay t
 
 **Cost.** One more offset per idle partition. A lagging member's first commit can be below the log end that was committed for it. That is a rewind, which lowers only seeds and is not reported.
 
-**Tests.** `ExportedSeedTest`, of which five cases failed before, and the episodes `RESTART` and `PLANNED_MOVE` of `GroupDecisionSimulationTest`.
+**Tests.** `ExportedSeedTest`, of which five cases failed before, and the episode `RESTART` of `GroupDecisionSimulationTest`.

@@ -1,16 +1,16 @@
-# Resolving a conflict of two first starts could skip the records between them
+# Resolving a conflict of two first starts can skip the records between them
 
-**Found by** a review of the manual and the known issues.
+**Open. Found by** a review of the manual and the known issues.
 
-**Symptom.** A group first committed 10 at North and, from the log end, 900 at East. `failover --to east` chose 900, although no site had read the records between them. A rewind at one of the two sites was lost in the same way.
+**Symptom.** A group first commits 10 at North and, from the log end, 900 at East. `failover --to east` chooses 900, although no site has read the records between them, and exits with 1. A rewind at one of the two sites is lost in the same way.
 
-**Cause.** The target's position always won. That passes no record if both runs continue one lineage, but unrelated starts show nothing about the records before them.
+**Cause.** The target's position always wins. That passes no record if both runs continue one lineage, but unrelated starts show nothing about the records before them.
 
-**Fix.** Among unrelated starts, the lowest position wins, unless the group runs at the target.
+**Failed attempt.** In 61a04437, the lowest position won among unrelated starts, unless the group ran at the target. It passed the simulations, once the deletion simulation permitted the repeats, and was undone:
 
-**Cost.** A stopped job that was really independent repeats from the other job's position. To keep its own, start it before the command.
+- The manual promises the target's position, and the testbed's fault and upgrade tests require it for exactly this history. A stopped job that was really independent would repeat from the other job's position, with no way to refuse that.
+- The result depended on whether an `assign()` job had committed in the last 7 s, and during an upgrade on the release of the shard's worker.
 
-**What remains.** A group that runs at the target keeps its position, because workers replace no running group's offset. Until the command, a rewind at one participant does not reach the other (`OpenPositionBugsTest`), and the start gate refuses both.
+A fix needs the operator's choice in the request, so that the command can refuse before it changes anything.
 
-**Tests.** `PositionConflictTest.resolutionOfTwoFirstStartsTakesTheLowestUnlessTheGroupRuns` failed before.
-`PositionMigrationTest` now commits directly before its resolution, and the lower bound of `DeletionSimulationTest` after one is the lowest participant's position.
+**Test.** `OpenPositionBugsTest.resolutionOfTwoFirstStartsPassesNoUnreadRecord` is expected to fail.

@@ -197,12 +197,6 @@ class DeletionSimulationTest {
             checkDeletion(mesh.sites);
             if (ORIGINS.stream().anyMatch(origin -> lastSite.hasConflict(GROUP, origin))) {
                 events.add("resolve at " + lastSite.name);
-                // The group has stopped, so the position of a run that began without an offset yields to a lower one.
-                mesh.sites.stream()
-                        .filter(Scenario::isParticipant)
-                        .forEach(site -> lastOffsets.replaceAll((origin, offset) -> site.hasConflict(GROUP, origin)
-                                ? Math.min(offset, Math.max(0, site.fetchPosition(GROUP, origin)))
-                                : offset));
                 lastSite.resolveConflicts(GROUP);
                 checkDeletion(mesh.sites);
                 assertThat(ORIGINS)

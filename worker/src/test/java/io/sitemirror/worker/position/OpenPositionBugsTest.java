@@ -175,6 +175,24 @@ class OpenPositionBugsTest extends CommitScenario {
                 () -> assertThat(north.fetchPosition("other", ORIGIN)).isEqualTo(20));
     }
 
+    /** East's run has begun at the log end, so no site has read the records after North's commit. */
+    @Test
+    void resolutionOfTwoFirstStartsPassesNoUnreadRecord() {
+        mesh.isolateSite(north);
+        north.commitPosition("other", ORIGIN, 10);
+        east.commitPosition("other", ORIGIN, 900);
+        mesh.restoreAll();
+        mesh.advanceSeconds(15);
+
+        east.resolveConflicts("other");
+        mesh.advanceSeconds(5);
+
+        expectFailure(
+                "resolution-skips-between-starts",
+                "but was: 900L",
+                () -> assertThat(east.fetchPosition("other", ORIGIN)).isEqualTo(10));
+    }
+
     @Test
     void twoMovesOfAnAssignGroupThatEachPrecedeATranslationAreNoConflict() {
         commitAndWait(east, 110);

@@ -46,24 +46,6 @@ class PositionConflictTest extends PositionScenario {
         mesh.sites.forEach(site -> assertThat(site.getProblemKinds()).isEmpty());
     }
 
-    /** East's run has begun at the log end, so no site has read the records after North's commit. */
-    @ParameterizedTest
-    @CsvSource({"false, 10", "true, 900"})
-    void resolutionOfTwoFirstStartsTakesTheLowestUnlessTheGroupRuns(boolean running, long expected) {
-        mesh.isolateSite(north);
-        north.commitPosition("other", ORIGIN, 10);
-        east.commitPosition("other", ORIGIN, 900);
-        east.joinGroup("other", running ? List.of(ORIGIN) : List.of());
-        mesh.restoreAll();
-        mesh.advanceSeconds(15);
-
-        east.resolveConflicts("other");
-        mesh.advanceSeconds(5);
-
-        assertThat(mesh.sites).map(site -> site.fetchPosition("other", ORIGIN)).containsOnly(expected);
-        assertThat(mesh.sites).allMatch(site -> site.getProblemKinds().isEmpty());
-    }
-
     @Test
     void configuredOwnerWinsAConflictButNotALaterMove() {
         startConflict();

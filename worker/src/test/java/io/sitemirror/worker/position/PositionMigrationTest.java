@@ -59,8 +59,6 @@ class PositionMigrationTest {
         loadLogs(release);
         assertThat(harbor.getProblemKinds()).containsExactly("position_conflict");
         assertThat(commitAndFetch(north, "billing", 600)).containsExactly(600L, 203L, 203L);
-        north.commitPosition("billing", "north", 650);
-        mesh.advanceSeconds(1);
 
         north.resolveConflicts("billing");
 

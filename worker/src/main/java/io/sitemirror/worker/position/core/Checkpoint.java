@@ -11,10 +11,6 @@ import java.util.TreeMap;
  * @param transactionTimeMs the commit's time at its site if it was transactional, otherwise 0. It orders no checkpoints
  */
 public record Checkpoint(Version version, Progress progress, String metadata, long transactionTimeMs) {
-    /** It has a meaning only within one topic. */
-    static final Comparator<Checkpoint> OFFSET_ORDER = Comparator.comparingLong(
-            checkpoint -> checkpoint.progress.position().offset());
-
     /** A total order of one site's checkpoints of one lineage. The last keys only make the merge independent of its order. */
     private static final Comparator<Checkpoint> ORDER = Comparator.<Checkpoint>comparingLong(
                     checkpoint -> checkpoint.version.revision())

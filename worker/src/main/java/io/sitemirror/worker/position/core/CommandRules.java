@@ -2,8 +2,8 @@ package io.sitemirror.worker.position.core;
 
 import io.sitemirror.worker.position.core.Position.Flag;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 
 /** Applies the explicit decisions of operators and record filters. */
 public final class CommandRules {
@@ -95,24 +95,9 @@ public final class CommandRules {
         position.unclamped = null;
     }
 
-    /**
-     * The position that this site holds, its own or the lowest, supersedes all others. Its own may have passed records that no
-     * site has read if the runs began without an offset, so the lowest then wins unless the group runs here.
-     */
+    /** The position that this site holds, its own or the lowest, supersedes all others. */
     private static void resolveConflict(GroupUpdate update, Position position, Selection selection, long timeMs) {
         Checkpoint own = position.findConvertedCheckpoint(update.site);
-        boolean running =
-                OffsetPlanner.hasRunningClient(update.group, update.group.findIndex(position.partition), timeMs);
-        Optional<Checkpoint> lowerStart = position.listCheckpoints(selection.winners()).stream()
-                .filter(other -> own != null
-                        && !running
-                        && other.getLineage().isUnrelated(own.getLineage())
-                        && ImportRules.mayBeFurther(own.progress(), other.progress()))
-                .min(Checkpoint.OFFSET_ORDER);
-        if (lowerStart.isPresent()) {
-            supersedeAll(update, position, lowerStart.get(), timeMs);
-            return;
-        }
         if (own != null) {
             supersedeAll(update, position, own, timeMs);
             position.lineage = position.joinLineages();
@@ -126,7 +111,11 @@ public final class CommandRules {
                         .count()
                 == 1;
         if (position.pendingCommit == null && comparable) {
-            supersedeAll(update, position, Collections.min(candidates, Checkpoint.OFFSET_ORDER), timeMs);
+            Checkpoint lowest = Collections.min(
+                    candidates,
+                    Comparator.comparingLong(
+                            checkpoint -> checkpoint.progress().position().offset()));
+            supersedeAll(update, position, lowest, timeMs);
         } else {
             applyReset(update, position, timeMs);
         }

@@ -3,6 +3,7 @@ package io.sitemirror.worker.position.core;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.position.core.Position.Flag;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -197,7 +198,9 @@ final class OverlapRules {
      */
     private static void restoreCheckpoint(
             GroupUpdate update, Position position, List<Checkpoint> trials, List<String> trialSites, long timeMs) {
-        Checkpoint trial = Collections.max(trials, Checkpoint.OFFSET_ORDER);
+        Comparator<Checkpoint> byOffset = Comparator.comparingLong(
+                checkpoint -> checkpoint.progress().position().offset());
+        Checkpoint trial = Collections.max(trials, byOffset);
         Uuid topicId = trial.progress().position().topicId();
         List<Version> others = Selection.filter(
                 position.listVersions(), version -> !trialSites.contains(version.site()) && !version.isDeleted());
@@ -208,7 +211,7 @@ final class OverlapRules {
                 .stream()
                 .filter(other -> other.progress().position().topicId().equals(topicId)
                         && !(keepsRewinds && other.getLineage().lacksRewind(trial.getLineage())))
-                .max(Checkpoint.OFFSET_ORDER)
+                .max(byOffset)
                 .orElse(null);
         if (restored == null) {
             Progress start = Progress.of(new OriginPosition(topicId, OriginPosition.UNKNOWN_EPOCH, 0));

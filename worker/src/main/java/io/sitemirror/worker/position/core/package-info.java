@@ -15,8 +15,7 @@
  * <p>An owner, the origin of a one-way flow and a participant of a conflict ignore other sites' checkpoints in all
  * partitions. A conflict's participants are derived from the versions of all positions; a move suspends the protection
  * until the group runs again. Such a site seeds a position that only others have, and adopts a translation that it has
- * already committed as its own commit. A move ends a conflict with the target's position, or with a lower one of an
- * unrelated start unless the group runs at the target.
+ * already committed as its own commit.
  *
  * <p>A checkpoint also carries gaps: origin records before its position that the group has read at no site. They arise
  * when the committing site lacks a lost tail, the end of a former topic or the first records of the origin, or has

@@ -68,7 +68,7 @@ public record Verdict(List<Finding> findings) {
                 State.NO_POSITION, "Its declared topics match no mirrored topic. Use their names at the origin."),
         CONFLICT_RESOLVED(
                 State.CONFLICT_RESOLVED,
-                "The command has chosen one site's position. Check it with 'sitemirror positions', and start."),
+                "The command has chosen the target's position. Check it with 'sitemirror positions', and start."),
         DIVERGED(
                 State.DIVERGED,
                 "The sites hold different records after its position. Check it with 'sitemirror positions', and reset it or start."),
