@@ -31,7 +31,7 @@ final class ConfigDigests {
 
     /**
      * Returns a digest by section name. Where the digest depends on a release's settings, a slash and a digest of their names
-     * follow, so that only releases with the same settings compare it.
+     * follow, so that only releases with the same settings compare it. A further number counts the changes of its defaults.
      */
     static Map<String, Long> computeDigests(MirrorConfig config) {
         Map<String, List<Object>> links = new TreeMap<>();
@@ -55,7 +55,7 @@ final class ConfigDigests {
                 computeDigest(convertTopics(config.topics())),
                 createKey("groups", GroupsConfig.class),
                 computeDigest(convertGroups(config.groups())),
-                createKey("replication", ReplicationConfig.class),
+                createKey("replication", ReplicationConfig.class) + "/2",
                 computeDigest(config.replication()),
                 createKey("routes", RouteConfig.class),
                 computeDigest(new TreeMap<>(config.routes())));

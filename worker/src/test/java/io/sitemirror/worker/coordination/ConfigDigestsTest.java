@@ -16,6 +16,24 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ConfigDigestsTest {
+    /** A worker whose digest differs from its leader's gets no shards, which would stop a rolling upgrade. */
+    @Test
+    void defaultFileOfTheLastReleaseIsNoMismatch() {
+        Map<String, Long> releasedDigests = Map.of(
+                "flows/93786184", -7374778098427891523L,
+                "groups/8e34cc67", -6638689738557753463L,
+                "links", -5078998355442734789L,
+                "lost-sites", -5649762005003695666L,
+                "replication/3dd613e6", -5980970681176997787L,
+                "routes/ded06ccc", -5078998355442734789L,
+                "sites", -5529335065945633741L,
+                "topics/eb3e4c5e", -5271833415964277200L);
+
+        assertThat(ConfigDigests.findDifferences(
+                        ConfigDigests.computeDigests(TestConfigs.createThreeSites("")), releasedDigests))
+                .isEmpty();
+    }
+
     @Test
     void releaseWithFewerSettingsIsNoMismatch() {
         Map<String, Long> local = ConfigDigests.computeDigests(TestConfigs.createThreeSites(""));
