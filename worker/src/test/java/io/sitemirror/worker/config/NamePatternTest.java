@@ -37,6 +37,10 @@ class NamePatternTest {
                 "[a-z&&[^b]]+-.*; ac-1; ab-1",
                 "[a[0-9]]+-.*; a1-1; b-1",
                 "(\\p{Lower}+)-\\1; ab-ab; ab-ba",
+                "P[0-9].*|[Pp]rivate.*; private-salaries; p1",
+                "[Tt]est.*|T[0-9].*; T1-tracking; t1-tracking",
+                "(?:P|p)x.*|Py.*; px; py",
+                "a[|]b.*|\\Q|\\E.*|c\\|.*; a|b; a(b",
                 "(?i)(orders|scans)\\..*; Scans.eu; scans-eu"
             })
     void keepsTheMeaningOfJavasSyntax(String expression, String matchingName, String otherName) {
