@@ -11,9 +11,10 @@ Fixed. **Found by** an independent test of the operator's tools.
 **Rejected.** Comparing with the origin's current ACLs. They are usually deleted with the topic, which opens the name to everyone in a cluster that allows by default, and to nobody otherwise.
 
 **The same mistake elsewhere,** found by reading. A recreated topic started with the restriction time 0, so a peer served the former topic's restricted records to a target that had missed both events.
-With an authorizer, each topic ID now starts at the time of its first listing.
+A recreated topic now continues the restriction of its name. If the leader does not know that, it starts at the time of its first listing.
+The first fix always used that time. An independent model's test showed that a site which had missed a recreation then got nothing from the survivor, even with unchanged ACLs (`CopyAdmissionIT.recreationUnderTheSameAclsIsNoRestriction`).
 
 **Cost.** Only `replication.acl-exempt-topics` releases an ended copy, also if it was withheld for unsafe broker timeouts, unless its origin answers and has no authorizer.
-With an authorizer, a target gets a recreated topic from a peer only after it has heard of the recreation from the origin.
+If the origin's leader changes between a deletion and the recreation, a target with an authorizer gets that topic from a peer only after it has heard of the recreation from the origin.
 
 **Tests.** `CopyAdmissionIT.withheldCopyStaysWithheldAfterItsExportHasEnded` and `recreationDoesNotUndoARestriction`.

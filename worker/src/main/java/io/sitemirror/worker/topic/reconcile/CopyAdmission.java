@@ -1,6 +1,7 @@
 package io.sitemirror.worker.topic.reconcile;
 
 import io.sitemirror.client.OriginPartition;
+import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.config.ReplicationConfig;
 import io.sitemirror.worker.status.Problem;
 import io.sitemirror.worker.topic.AclPolicy;
@@ -100,7 +101,9 @@ final class CopyAdmission {
                 .listFormerReaders(name, origin.topicId())
                 .filter(principal -> localAccess.mayRead(name, principal))
                 .collect(Collectors.toCollection(TreeSet::new));
-        return readers.isEmpty() || context.config().get().replication().isAclExempt(origin.name())
+        return readers.isEmpty()
+                        || !hasPeer(origin)
+                        || context.config().get().replication().isAclExempt(origin.name())
                 ? Optional.empty()
                 : Optional.of(new Problem(
                         "copy_awaits_acls",
@@ -108,6 +111,13 @@ final class CopyAdmission {
                         "No record is copied to site " + context.site() + ", because " + formatPrincipals(readers)
                                 + " may read the copy, but not a former topic whose records it would get from other sites.",
                         "Deny them Read on the copy. " + FORMER_RECORDS_FIX));
+    }
+
+    /** Only another target can send the records of a former topic. */
+    private boolean hasPeer(OriginTopic origin) {
+        MirrorConfig config = context.config().get();
+        return config.getOtherSites(context.site()).stream()
+                .anyMatch(site -> !site.equals(origin.site()) && config.hasFlow(origin.site(), site, origin.name()));
     }
 
     private Optional<Problem> findStorageRefusal(OriginTopic origin) {

@@ -3,13 +3,20 @@ package io.sitemirror.worker.topic.reconcile;
 import io.sitemirror.worker.topic.Restriction;
 import io.sitemirror.worker.topic.TopicAccess;
 import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Detects, as the leader, that a principal has lost its access to a local topic. */
 final class RestrictionTracker {
+    private static final int MAX_DELETED_TOPIC_COUNT = 10_000;
+
     private final Map<String, String> digestsByTopic = new HashMap<>();
+    /** The last result for each name, in the order of use, so that the names of long deleted topics come first. */
+    private final Map<String, Restriction> restrictionsByTopic = new LinkedHashMap<>(16, 0.75f, true);
+
     private @Nullable TopicAccess previousAccess;
     private @Nullable TopicAccess access;
     private boolean aclsKnown;
@@ -26,17 +33,34 @@ final class RestrictionTracker {
 
     void retainTopics(Set<String> names) {
         digestsByTopic.keySet().retainAll(names);
+        Iterator<String> oldestNames = restrictionsByTopic.keySet().iterator();
+        while (restrictionsByTopic.size() > names.size() + MAX_DELETED_TOPIC_COUNT) {
+            oldestNames.next();
+            oldestNames.remove();
+        }
+    }
+
+    /** Forgets the topics of a term that has ended, because another leader may restrict them meanwhile. */
+    void clear() {
+        restrictionsByTopic.clear();
     }
 
     /** Returns the restriction that follows {@code stored}, which is null for a topic ID that the catalog lacks. */
     Restriction findRestriction(String topic, @Nullable Restriction stored) {
+        // The records of a former topic share the copy, so a recreated topic continues its restriction.
+        Restriction restriction = computeRestriction(topic, stored != null ? stored : restrictionsByTopic.get(topic));
+        restrictionsByTopic.put(topic, restriction);
+        return restriction;
+    }
+
+    private Restriction computeRestriction(String topic, @Nullable Restriction stored) {
         TopicAccess current = access;
         if (!aclsKnown || current == null) {
             return stored != null ? stored : new Restriction(0, "");
         }
         String digest = digestsByTopic.computeIfAbsent(topic, name -> Restriction.computeDigest(current, name));
         if (stored == null) {
-            // A former topic of this name may have been restricted, and its records share the copy.
+            // An earlier leader may have restricted a former topic of this name.
             return new Restriction(digest.isEmpty() ? 0 : System.currentTimeMillis(), digest);
         }
         if (stored.aclDigest().equals(digest)) {

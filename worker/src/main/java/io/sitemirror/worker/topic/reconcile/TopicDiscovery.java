@@ -161,6 +161,11 @@ final class TopicDiscovery {
         return PrivateTopics.findPrivateTopics(context.config().get().topics(), topics.values());
     }
 
+    /** Forgets what another leader can outdate. */
+    void endTerm() {
+        restrictions.clear();
+    }
+
     private void reportPrivateTopic(String name, String reason) {
         context.problems()
                 .report(

@@ -253,6 +253,7 @@ public final class TopicManager implements AutoCloseable {
             recordSizes.discardEndOffsets();
             compactionPauses.clear();
             deletedTopicAcls.clear();
+            discovery.endTerm();
             sizeMargins.clear();
             sizeMarginsMs = Map.of();
         }
@@ -280,7 +281,7 @@ public final class TopicManager implements AutoCloseable {
                         aclResult.localAcls().isEmpty() ? null : aclReconciler.findWorkerPrincipal());
         Optional<Set<AclBinding>> acls = aclResult
                 .exportedAcls()
-                .map(listed -> deletedTopicAcls.addRetainedAcls(listed, aclResult.policy(), this::findMissingTopics));
+                .map(listed -> deletedTopicAcls.addRetainedAcls(listed, this::findMissingTopics));
         setLeaderExports(new SiteExports(
                 Map.of(),
                 acls.orElse(Set.of()),

@@ -273,6 +273,33 @@ class CopyAdmissionIT {
         waitForCopying("north.offers");
     }
 
+    @Test
+    void formerTopicThatNoPeerGetsWithholdsNoLaterOne() {
+        harbor.config.set(TestConfigs.createThreeSites("flows: [{from: north, to: harbor}]"));
+        grantLocally("north.tenders", "bidder");
+        exportTopic("tenders", AclPolicy.DENY_BY_DEFAULT);
+        waitForRefusal("north.tenders", "User:bidder");
+        exportOrigin(
+                new OriginTopic("north", "tenders", Uuid.randomUuid(), 1, Map.of()),
+                AclPolicy.DENY_BY_DEFAULT,
+                createAcl(TOPIC, "tenders", "bidder", ALLOW, READ));
+
+        waitForCopying("north.tenders");
+    }
+
+    @Test
+    void recreationUnderTheSameAclsIsNoRestriction() {
+        grantLocally("refunds", "clerk");
+        harbor.createTopic("refunds", 1);
+        Restriction first = waitForRestriction("refunds", "");
+        harbor.deleteTopic("refunds");
+        harbor.runCyclesUntil(
+                () -> assertThat(harbor.getCatalog().exportedTopics()).doesNotContainKey("refunds"));
+        harbor.createTopic("refunds", 1);
+
+        assertThat(waitForRestriction("refunds", "")).isEqualTo(first);
+    }
+
     /** A target that has missed both events must not get the former topic's records from a peer. */
     @Test
     void recreationDoesNotUndoARestriction() {
