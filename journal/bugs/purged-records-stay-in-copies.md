@@ -15,3 +15,6 @@ Fixed. **Found by** an independent test that replayed other projects' bug report
 **Cost.** Compacted partitions join the request for log starts. Workers without the Delete ACL now report that for compacted copies too.
 
 **Tests.** `CopyTrimmerIT.followsAPurgeOfAnOriginThatIsOnlyCompactedAgain`, `CopyConfigsTest.pendingDeletionAddsThePolicyWithoutALimitAndIsNeverKept` and `keptRetentionAppliesAfterTheOriginHasBecomeUnlimited`.
+
+An independent model's test of the fix found that any override of `retention.ms` still kept the purged records, because a compacted topic's limits all counted as unlimited.
+`TrimPolicy` now compares the configured values (`CopyConfigsTest.compactedCopyFollowsAPurgeUnlessItsOverrideRetainsAsMuch`).

@@ -46,14 +46,19 @@ final class RetentionValues {
         long limit = switch (name) {
             case CLEANUP_POLICY_CONFIG ->
                 OriginTopic.isCompactionPolicy(configs.getOrDefault(name, "")) ? COMPACTED : UNLIMITED;
-            case RETENTION_MS_CONFIG ->
-                hasDeletePolicy(configs) ? CopyConfigs.getNumber(configs, name, DEFAULT_RETENTION_MS) : UNLIMITED;
+            case RETENTION_MS_CONFIG -> hasDeletePolicy(configs) ? parseRetentionMs(configs) : UNLIMITED;
             case RETENTION_BYTES_CONFIG ->
                 hasDeletePolicy(configs) ? CopyConfigs.getNumber(configs, name, UNLIMITED) : UNLIMITED;
             case DELETE_RETENTION_MS_CONFIG -> CopyConfigs.getNumber(configs, name, DEFAULT_DELETE_RETENTION_MS);
             default -> CopyConfigs.getNumber(configs, name, 0);
         };
         return limit < 0 ? UNLIMITED : limit;
+    }
+
+    /** Returns the value of {@code retention.ms}, also if the cleanup policy gives it no effect. */
+    static long parseRetentionMs(Map<String, String> configs) {
+        long retentionMs = CopyConfigs.getNumber(configs, RETENTION_MS_CONFIG, DEFAULT_RETENTION_MS);
+        return retentionMs < 0 ? UNLIMITED : retentionMs;
     }
 
     static boolean hasDeletePolicy(Map<String, String> configs) {

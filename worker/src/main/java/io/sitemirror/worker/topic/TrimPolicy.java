@@ -31,7 +31,9 @@ public record TrimPolicy(long minAgeMs, long replacedRetentionMs, boolean limite
         long copyMs = selectLimit(RETENTION_MS_CONFIG, configs, overrides, keptLimits);
         // An origin without the policy delete may have had it when its log start moved.
         if ((overrides.containsKey(CLEANUP_POLICY_CONFIG) && !RetentionValues.hasDeletePolicy(overrides))
-                || (overrides.containsKey(RETENTION_MS_CONFIG) && copyMs >= originMs)) {
+                || (overrides.containsKey(RETENTION_MS_CONFIG)
+                        && RetentionValues.parseRetentionMs(overrides)
+                                >= RetentionValues.parseRetentionMs(origin.configs()))) {
             return null;
         }
         if (copyMs > originMs || selectLimit(RETENTION_BYTES_CONFIG, configs, overrides, keptLimits) > originBytes) {

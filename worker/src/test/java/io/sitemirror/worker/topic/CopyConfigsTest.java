@@ -255,6 +255,15 @@ class CopyConfigsTest {
                 .isEqualTo(Optional.ofNullable(expectedMinAgeMs));
     }
 
+    @ParameterizedTest
+    @CsvSource({"60000, true", "3600000, false", "-1, false"})
+    void compactedCopyFollowsAPurgeUnlessItsOverrideRetainsAsMuch(String retentionMs, boolean followsPurge) {
+        OriginTopic origin = createOrigin(Map.of("cleanup.policy", "compact", "retention.ms", "3600000"));
+
+        assertThat(TrimPolicy.derivePolicy(origin, Map.of("retention.ms", retentionMs), Map.of()) != null)
+                .isEqualTo(followsPurge);
+    }
+
     /** Returns the effective configs of a copy after its origin's have changed. */
     private static Map<String, String> followOrigin(
             Map<String, String> previousConfigs, Map<String, String> originConfigs, Map<String, String> overrides) {
