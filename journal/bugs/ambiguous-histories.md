@@ -16,6 +16,11 @@ Each row has a twin that leaves the same records in `__consumer_offsets` and nee
 | A site fails before a new group's first checkpoint has left it | No position, so `latest` skips | A group that never existed | No other site has any record of the group |
 | That checkpoint reached one site, which is cut off before [the relay](../checkpoint-relay.md) starts (seed 72902 at 238b0221) | The same at the third site | The same | No reachable site has the checkpoint. An immediate relay would shorten the 6 s to one hop, and send every first checkpoint twice. It was not built, so this row is listed as an open bug. |
 
+## A conflict instead of the lost rewind
+
+An experiment declared a conflict when a consumer without members commits at or beyond its site's last commit, over a translated rewind below that. The fourth row then kept its rewind at the other sites, and 500 simulation seeds showed no new violation.
+It was not adopted: the twin, an `assign()` job that catches up before its first commit, would get a conflict that its start gate refuses, and the experiment did not run on real brokers.
+
 ## Reports
 
 The false and lost rewinds above were silent: `status` had no problem, and `/ready` no remark. On a single cluster too, such a commit replaces the offset, and no result is right for both twins. They are now reported.
