@@ -62,6 +62,19 @@ public interface OffsetTranslator {
         return convertCommit(partition, offset, leaderEpoch, timestampMs);
     }
 
+    /** Judges an offset that was committed at {@code timestampMs} without a leader epoch. */
+    default OffsetValidity validateOffset(TopicPartition partition, long offset, long timestampMs) {
+        return OffsetValidity.VALID;
+    }
+
+    /**
+     * Returns the offset below which the log has kept the records before a {@code TRUNCATED} offset, or -1 during a lookup.
+     * That is {@code offset} if no election matches the evidence.
+     */
+    default long findTruncationOffset(TopicPartition partition, long offset, long timestampMs) {
+        return offset;
+    }
+
     /** Converts an offset of the deleted copy {@code topicId}, which {@code partition} has replaced. Empty if that is impossible. */
     default @Nullable List<ConvertedCommit> convertDeletedOffset(TopicPartition partition, Uuid topicId, long offset) {
         return List.of();

@@ -79,7 +79,7 @@ abstract class AbstractSite {
     final List<Worker> workers = new ArrayList<>();
 
     private final AbstractMesh<?> mesh;
-    private final Duration clockSkew;
+    final Duration clockSkew;
     private int shardCount;
 
     AbstractSite(AbstractMesh<?> mesh, String name) {

@@ -262,6 +262,7 @@ final class CopyingSite extends AbstractSite {
                 }
                 cluster.increasePartitionCount(partition.topic(), partitionCount);
                 cluster.getLog(partition).setElectionPolicy(electionPolicy);
+                cluster.getLog(partition).setClockSkewMs(clockSkew.toMillis());
                 return new NumberedLog(partition, cluster.getLog(partition), mesh.simulation);
             });
         }

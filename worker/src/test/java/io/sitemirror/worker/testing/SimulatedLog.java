@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.DisconnectException;
@@ -80,6 +81,7 @@ public final class SimulatedLog {
     private int maxMessageBytes = Integer.MAX_VALUE;
     private LeaderEpochs.ElectionPolicy electionPolicy = LeaderEpochs.ElectionPolicy.SINGLE_REPLICA;
     private long startOffset;
+    private long clockSkewMs;
     private long endOffset;
     private int truncationEpoch;
     private Predicate<ProducerIdentity> isNeverFenced = producer -> false;
@@ -158,6 +160,23 @@ public final class SimulatedLog {
         return entries.stream()
                 .flatMap(entry -> entry.batch().readRecords().stream())
                 .toList();
+    }
+
+    /** Returns the offsets of the records and markers whose timestamps are at least {@code timestampMs}, as ListOffsets finds them. */
+    Stream<Long> streamOffsetsSince(long timestampMs) {
+        return entries.stream().flatMap(entry -> switch (entry.batch().kind()) {
+            case COMMIT_MARKER, ABORT_MARKER ->
+                Stream.of(entry.batch().baseOffset()).filter(offset -> entry.timestamp() + clockSkewMs >= timestampMs);
+            default ->
+                entry.batch().readRecords().stream()
+                        .filter(record -> record.timestamp() >= timestampMs)
+                        .map(LogRecord::offset);
+        });
+    }
+
+    /** Sets how far the clock of the log's site is ahead of the simulation's. It applies to lookups of markers by timestamp. */
+    public void setClockSkewMs(long skewMs) {
+        clockSkewMs = skewMs;
     }
 
     /** Returns the largest timestamp up to {@code offset}. Retention deletes that offset no earlier than this entry. */

@@ -6,7 +6,6 @@ import io.sitemirror.worker.kafka.fetch.LogCursor;
 import io.sitemirror.worker.kafka.fetch.LogListener;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
 import io.sitemirror.worker.kafka.fetch.LogReader;
-import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.kafka.fetch.ProducerState;
 import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.runtime.Scheduler;
@@ -105,9 +104,7 @@ final class SimulatedLogReader implements LogReader {
         if (timestampMs < 0) {
             return timestampMs == EARLIEST_TIMESTAMP ? log.getStartOffset() : endOffset;
         }
-        return log.getRecordHistory().stream()
-                .filter(record -> record.timestamp() >= timestampMs)
-                .map(LogRecord::offset)
+        return log.streamOffsetsSince(timestampMs)
                 .filter(offset -> offset >= log.getStartOffset() && offset < endOffset)
                 .findFirst()
                 .orElse(-1L);

@@ -2,6 +2,7 @@ package io.sitemirror.worker.offsetsync.log;
 
 import io.sitemirror.worker.kafka.LeaderEpochs;
 import io.sitemirror.worker.kafka.fetch.LogPosition;
+import io.sitemirror.worker.offsetsync.OffsetValidity;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -107,6 +108,68 @@ public final class CommitEpochCheck {
             putBounded(staleCommits, leaderEpoch, new StaleCommit(offset, timestampMs));
         }
         return verdict;
+    }
+
+    /**
+     * Judges an offset without a leader epoch. Only an election that may be unclean, and later than the commit, can have
+     * truncated the log. It has if the log ends below {@code offset}, or has an entry there that is later than the commit. In a
+     * copy, the marker that precedes a refill is such an entry.
+     */
+    public OffsetValidity validateOffset(long offset, long timestampMs) {
+        long electionOffset = findUnprovenElection(offset, timestampMs);
+        if (electionOffset == offset) {
+            return OffsetValidity.VALID;
+        }
+        long endOffset = electionOffset == LocalLog.PENDING ? LocalLog.PENDING : log.clampToEnd(offset);
+        // The timestamp is looked up last, because its result would not cover records that the log gets in between.
+        endOffset = endOffset == offset ? findTimestampEnd(timestampMs) : endOffset;
+        if (endOffset == LocalLog.PENDING) {
+            return OffsetValidity.PENDING;
+        }
+        return endOffset < offset ? OffsetValidity.TRUNCATED : OffsetValidity.UNPROVEN;
+    }
+
+    /**
+     * Returns where the log was truncated below an {@code offset} that is {@code TRUNCATED}, or {@link LocalLog#PENDING}. If the
+     * first later entry starts no leader epoch, a producer's clock explains it, and the result is {@code offset}.
+     */
+    public long findTruncationOffset(long offset, long timestampMs) {
+        if (!log.hasReached(offset)) {
+            return log.getStartOffset();
+        }
+        long laterOffset = findTimestampEnd(timestampMs);
+        if (laterOffset == LocalLog.PENDING || laterOffset >= offset) {
+            return Math.min(laterOffset, offset);
+        }
+        long electionOffset = findUnprovenElection(laterOffset + 1, timestampMs);
+        return electionOffset == LocalLog.PENDING || electionOffset == laterOffset ? electionOffset : offset;
+    }
+
+    /**
+     * Returns the start of the last leader epoch below {@code offset} whose election may be unclean and later than {@code
+     * timestampMs}, {@code offset} if there is none, or {@link LocalLog#PENDING}.
+     */
+    private long findUnprovenElection(long offset, long timestampMs) {
+        int epoch = log.getLeaderEpoch();
+        while (epoch > 0
+                && offset > log.getStartOffset()
+                && monitor.getObservation(reader.getPartition(), epoch - 1).endedByMs() > timestampMs) {
+            LogPosition previousEnd = log.findEpochEnd(epoch - 1);
+            if (previousEnd == null) {
+                return LocalLog.PENDING;
+            }
+            if (previousEnd.offset() < offset) {
+                // The broker answers for an epoch before the log's first one as if it had ended at the log start.
+                Verdict verdict = previousEnd.offset() <= log.getStartOffset()
+                        ? Verdict.LOST_TAIL
+                        : judgeElection(previousEnd.leaderEpoch(), previousEnd.offset(), false);
+                if (verdict != Verdict.STALE) {
+                    return verdict == Verdict.PENDING ? LocalLog.PENDING : previousEnd.offset();
+                }
+            }
+            epoch = previousEnd.leaderEpoch();
+        }
+        return offset;
     }
 
     /**

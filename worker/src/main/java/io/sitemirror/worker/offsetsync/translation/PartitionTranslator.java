@@ -8,6 +8,7 @@ import io.sitemirror.worker.kafka.LeaderEpochs;
 import io.sitemirror.worker.offsetsync.ConvertedCommit;
 import io.sitemirror.worker.offsetsync.LocalPosition;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
+import io.sitemirror.worker.offsetsync.OffsetValidity;
 import io.sitemirror.worker.offsetsync.OriginGap;
 import io.sitemirror.worker.offsetsync.log.CommitEpochCheck;
 import io.sitemirror.worker.offsetsync.log.EpochMonitor;
@@ -120,6 +121,22 @@ abstract sealed class PartitionTranslator implements LocalLog.Listener permits O
 
     final @Nullable ConvertedCommit convertCommit(long offset, int leaderEpoch, long timestampMs) {
         return convertCommit(offset, leaderEpoch, judgeCommit(offset, leaderEpoch, timestampMs, false));
+    }
+
+    /** See {@link OffsetTranslator#validateOffset}. */
+    final OffsetValidity validateOffset(long offset, long timestampMs) {
+        OffsetValidity validity = log.isLoaded() && log.checkLeaderEpoch(getAnnouncedEpoch())
+                ? epochCheck.validateOffset(offset, timestampMs)
+                : OffsetValidity.PENDING;
+        resultPending |= validity == OffsetValidity.PENDING;
+        return validity;
+    }
+
+    /** See {@link OffsetTranslator#findTruncationOffset}. */
+    final long findTruncationOffset(long offset, long timestampMs) {
+        long result = log.isLoaded() ? epochCheck.findTruncationOffset(offset, timestampMs) : LocalLog.PENDING;
+        resultPending |= result == LocalLog.PENDING;
+        return result;
     }
 
     private CommitEpochCheck.Verdict judgeCommit(long offset, int leaderEpoch, long timestampMs, boolean knownStale) {

@@ -12,6 +12,7 @@ import io.sitemirror.worker.offsetsync.ConvertedCommit;
 import io.sitemirror.worker.offsetsync.LocalPosition;
 import io.sitemirror.worker.offsetsync.MappedRecords;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
+import io.sitemirror.worker.offsetsync.OffsetValidity;
 import io.sitemirror.worker.offsetsync.OriginGap;
 import io.sitemirror.worker.offsetsync.OriginHistories;
 import io.sitemirror.worker.offsetsync.log.EpochMonitor;
@@ -158,6 +159,18 @@ public final class SiteTranslator implements OffsetTranslator {
         return translator == null
                 ? null
                 : translator.convertCommit(offset, leaderEpoch, timestampMs, staleEpoch, previous);
+    }
+
+    @Override
+    public OffsetValidity validateOffset(TopicPartition partition, long offset, long timestampMs) {
+        PartitionTranslator translator = getTranslator(partition);
+        return translator == null ? OffsetValidity.PENDING : translator.validateOffset(offset, timestampMs);
+    }
+
+    @Override
+    public long findTruncationOffset(TopicPartition partition, long offset, long timestampMs) {
+        PartitionTranslator translator = getTranslator(partition);
+        return translator == null ? -1 : translator.findTruncationOffset(offset, timestampMs);
     }
 
     @Override

@@ -16,6 +16,8 @@
  * </ul>
  *
  * <p>Otherwise the position stays in the lost tail, and is reported as inexact. A commit beyond the log end belongs to
- * a deleted topic or a lost tail, and leaves the group's checkpoint unchanged.
+ * a deleted topic or a lost tail, and leaves the group's checkpoint unchanged. An offset without a leader epoch is
+ * truncated if an election that may be unclean may have followed its commit, and the log ends below it or has a later
+ * entry there.
  */
 package io.sitemirror.worker.offsetsync.translation;

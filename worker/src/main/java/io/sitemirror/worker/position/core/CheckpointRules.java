@@ -52,6 +52,14 @@ final class CheckpointRules {
         putCheckpoint(update, position, new Checkpoint(version, progress, commit.metadata(), transactionTimeMs));
     }
 
+    static void discardCommit(Position position, PendingCommit commit) {
+        position.earlierCommit = null;
+        if (commit.equals(position.pendingCommit)) {
+            position.pendingCommit = null;
+            TranslationRules.markOutdated(position);
+        }
+    }
+
     static void correctProgress(GroupUpdate update, Position position, GroupEvent.ProgressCorrected corrected) {
         if (position.checkpoints.contains(corrected.checkpoint())) {
             putCheckpoint(update, position, corrected.checkpoint().withProgress(corrected.progress()));

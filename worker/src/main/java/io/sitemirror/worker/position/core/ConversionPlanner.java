@@ -2,6 +2,7 @@ package io.sitemirror.worker.position.core;
 
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.offsetsync.LocalPosition;
+import io.sitemirror.worker.offsetsync.OffsetValidity;
 import io.sitemirror.worker.offsetsync.OriginGap;
 import io.sitemirror.worker.position.core.Position.Flag;
 import io.sitemirror.worker.position.core.Position.State;
@@ -124,7 +125,36 @@ public final class ConversionPlanner {
         if (topic == null || !log.isVerified(commit.offset())) {
             return null;
         }
-        long offset = commit.offset();
+        OffsetValidity validity = OffsetValidator.validatePendingCommit(position, commit, log, topic, site);
+        if (validity == OffsetValidity.TRUNCATED) {
+            return convertTruncatedCommit(commit, topic);
+        }
+        // The lookups of the conversion run beside those of the validation.
+        GroupEvent converted = convertOffset(commit, topic, commit.offset());
+        return validity == OffsetValidity.VALID ? converted : null;
+    }
+
+    /** A start or a rewind that has no checkpoint yet must reach the other sites, with the records that the log has kept. */
+    private @Nullable GroupEvent convertTruncatedCommit(PendingCommit commit, TopicView topic) {
+        Checkpoint own = position.findCheckpoint(site, commit.version().lineage());
+        if ((own != null
+                        && own.version()
+                                .equals(commit.version()
+                                        .withRevision(own.version().revision())))
+                || (commit.kind() == PendingCommit.Kind.ADVANCE
+                        && !position.checkpoints.isEmpty()
+                        && !position.hasUnknownRewind())) {
+            return new GroupEvent.CommitDiscarded(position.partition, commit);
+        }
+        long endOffset = log.findTruncationOffset(commit.offset(), commit.timestampMs());
+        return endOffset >= 0 && convertOffset(commit, topic, endOffset) instanceof GroupEvent.Converted retained
+                ? new GroupEvent.Converted(
+                        position.partition, commit, retained.version(), commit.offset(), retained.progress())
+                : null;
+    }
+
+    private @Nullable GroupEvent convertOffset(PendingCommit commit, TopicView topic, long readEndOffset) {
+        long offset = readEndOffset;
         if (commit.kind() == PendingCommit.Kind.RESET_POLICY && offset == 0) {
             return createEvent(commit, commit.version(), offset, Progress.createStart(topic, site));
         }

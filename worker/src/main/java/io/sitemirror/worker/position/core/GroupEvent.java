@@ -130,6 +130,9 @@ public sealed interface GroupEvent {
             long offset,
             @Nullable Progress progress) implements PositionEvent {}
 
+    /** The log was truncated below {@code commit} before its conversion, so it changes no checkpoint. */
+    record CommitDiscarded(TopicPartition partition, PendingCommit commit) implements PositionEvent {}
+
     /** The copy has found a gap, or the origin has located an adopted record, that changes this site's {@code checkpoint}. */
     record ProgressCorrected(TopicPartition partition, Checkpoint checkpoint, Progress progress)
             implements PositionEvent {}
@@ -150,7 +153,7 @@ public sealed interface GroupEvent {
     /** The origin has lost the records from {@code end} up to {@link Position#unclamped}, and reuses their offsets. */
     record UnclampedLowered(TopicPartition partition, OriginPosition end) implements PositionEvent {}
 
-    /** The committed offset is one of a deleted copy, so a translation may replace it. */
+    /** The committed offset is one of a deleted copy or of a truncated log, so a translation may replace it. */
     record CommitOutdated(TopicPartition partition) implements PositionEvent {}
 
     /** The site no longer accepts the source of its translation, which therefore becomes its own commit. */

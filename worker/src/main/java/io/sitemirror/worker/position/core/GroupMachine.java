@@ -73,6 +73,8 @@ public final class GroupMachine {
     private static void applyDecision(GroupUpdate update, Position position, GroupEvent.PositionEvent event) {
         if (event instanceof GroupEvent.Converted converted) {
             CheckpointRules.applyConversion(update, position, converted);
+        } else if (event instanceof GroupEvent.CommitDiscarded discarded) {
+            CheckpointRules.discardCommit(position, discarded.commit());
         } else if (event instanceof GroupEvent.ProgressCorrected corrected) {
             CheckpointRules.correctProgress(update, position, corrected);
         } else if (event instanceof GroupEvent.LogStartObserved observed) {

@@ -3,6 +3,7 @@ package io.sitemirror.worker.position.core;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.offsetsync.LocalPosition;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
+import io.sitemirror.worker.offsetsync.OffsetValidity;
 import io.sitemirror.worker.offsetsync.OriginGap;
 import java.util.List;
 import org.apache.kafka.common.Uuid;
@@ -84,6 +85,16 @@ public interface LogView {
 
     @Nullable
     Progress convertCommit(long offset, int leaderEpoch, long timestampMs, int staleEpoch, List<Progress> previous);
+
+    /** See {@link OffsetTranslator#validateOffset}. */
+    default OffsetValidity validateOffset(long offset, long timestampMs) {
+        return OffsetValidity.VALID;
+    }
+
+    /** See {@link OffsetTranslator#findTruncationOffset}. */
+    default long findTruncationOffset(long offset, long timestampMs) {
+        return offset;
+    }
 
     /** Returns {@code progress}, the conversion of the local {@code offset}, with its history ID if that is known now. */
     default Progress identifyProgress(long offset, Progress progress) {

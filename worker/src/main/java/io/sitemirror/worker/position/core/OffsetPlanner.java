@@ -2,6 +2,7 @@ package io.sitemirror.worker.position.core;
 
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.offsetsync.LocalPosition;
+import io.sitemirror.worker.offsetsync.OffsetValidity;
 import io.sitemirror.worker.position.core.Position.Flag;
 import java.util.Comparator;
 import java.util.Objects;
@@ -41,8 +42,18 @@ public final class OffsetPlanner {
         }
         CheckpointSelector selector = new CheckpointSelector(group, position, log);
         String site = settings.site();
-        if (selector.keepsLocalOffset()) {
-            return new OffsetPlan.Keep(TranslationState.LOCAL, site, null);
+        OffsetValidity validity = OffsetValidator.validateCommit(position, selector, log, site);
+        if (validity != OffsetValidity.VALID && !isActive(group, index, log)) {
+            return validity == OffsetValidity.PENDING
+                    ? new OffsetPlan.Wait(OffsetPlan.Reason.LOOKUP, selector.getSource())
+                    : new OffsetPlan.Prepare(new GroupEvent.CommitOutdated(position.partition), selector.getSource());
+        }
+        if (selector.keepsLocalOffset() && validity != OffsetValidity.TRUNCATED) {
+            // Members that have not committed recently can have died with the log's tail.
+            return validity == OffsetValidity.VALID
+                            || CommitRules.hasRecentCommit(position.lastCommitTimeMs, settings, log.getCurrentTimeMs())
+                    ? new OffsetPlan.Keep(TranslationState.LOCAL, site, null)
+                    : new OffsetPlan.Wait(OffsetPlan.Reason.LOOKUP, site);
         }
         if (!selector.hasCandidates() && !position.hasFlag(Flag.SEEDED) && !selector.ignoresVersions()) {
             return NOTHING;
@@ -55,7 +66,13 @@ public final class OffsetPlanner {
             // Running consumers do not delay this, because their start is judged by the site's own checkpoint.
             Translation accepted = selector.selectTranslation();
             if (accepted != null && selector.needsAdoption(accepted)) {
-                return new OffsetPlan.Prepare(new GroupEvent.TranslationAdopted(position.partition), source);
+                OffsetPlan adoption = requireValidOffset(
+                        position,
+                        log,
+                        new OffsetPlan.Prepare(new GroupEvent.TranslationAdopted(position.partition), source));
+                if (adoption != null) {
+                    return adoption;
+                }
             }
         }
         boolean awaitsDiscovery = mayBeUndiscovered(group, position, log) && selector.followsLaterRun();
@@ -160,13 +177,15 @@ public final class OffsetPlanner {
             }
             // A site that has lost commits has rereading consumers, which its returned checkpoint must not lower.
             boolean passed = advance < 0 && !newRewind && source.equals(group.settings.site());
-            return passed ? new OffsetPlan.Keep(TranslationState.LOCAL, source, null) : null;
+            return passed
+                    ? requireValidOffset(position, log, new OffsetPlan.Keep(TranslationState.LOCAL, source, null))
+                    : null;
         }
         if (advance > 0 && position.hasFlag(Flag.UNEXPLAINED_REWIND)) {
             return log.isFirstImportExpected() ? new OffsetPlan.Wait(OffsetPlan.Reason.IMPORT, source) : NOTHING;
         }
         if (advance < 0 && !position.hasFlag(Flag.CONFIRMED) && log.isFirstImportExpected()) {
-            return new OffsetPlan.Wait(OffsetPlan.Reason.IMPORT, source);
+            return requireValidOffset(position, log, new OffsetPlan.Wait(OffsetPlan.Reason.IMPORT, source));
         }
         // A former owner's translation can be that of a later checkpoint than the stored ones.
         if (advance < 0
@@ -174,7 +193,7 @@ public final class OffsetPlanner {
                 && !newRewind
                 && !selector.isIndependent()
                 && (kind == LocalPosition.Kind.EXACT || kind == LocalPosition.Kind.RAISED)) {
-            return new OffsetPlan.Keep(TranslationState.EXACT, source, null);
+            return requireValidOffset(position, log, new OffsetPlan.Keep(TranslationState.EXACT, source, null));
         }
         // Following the log start would keep the offset of a deleted or expired group from expiring.
         if (advance >= 0 && kind == LocalPosition.Kind.RAISED && group.isSuspended(log.getCurrentTimeMs())) {
@@ -193,6 +212,15 @@ public final class OffsetPlanner {
                 && position.hasFlag(Flag.REACHED) == translation.reached()
                 && Objects.equals(position.unclamped, translation.unclamped());
         return confirmed ? new OffsetPlan.Keep(translation.getState(), source, translation) : confirmation;
+    }
+
+    /** Returns {@code plan}, which relies on the committed offset, or null if the log has been truncated below that. */
+    private static @Nullable OffsetPlan requireValidOffset(Position position, LogView log, OffsetPlan plan) {
+        return switch (log.validateOffset(position.offset, position.recordTimestampMs)) {
+            case PENDING -> new OffsetPlan.Wait(OffsetPlan.Reason.LOOKUP, plan.getSource());
+            case VALID, UNPROVEN -> plan;
+            case TRUNCATED -> null;
+        };
     }
 
     /** A successor finds only the offset in the log, so the lineage of a rewind or a lower offset is stored before it. */

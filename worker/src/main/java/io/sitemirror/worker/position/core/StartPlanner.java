@@ -2,6 +2,7 @@ package io.sitemirror.worker.position.core;
 
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.offsetsync.LocalPosition;
+import io.sitemirror.worker.offsetsync.OffsetValidity;
 import io.sitemirror.worker.position.core.Position.Flag;
 import java.util.Collections;
 import java.util.Comparator;
@@ -47,18 +48,26 @@ public final class StartPlanner {
         if (plan instanceof OffsetPlan.Commit commit) {
             return new Translated(commit.translation());
         }
-        if (plan.getState() != TranslationState.ACTIVE) {
-            return new Pending("its translation waits for " + describeWait(plan));
-        }
         CheckpointSelector selector = new CheckpointSelector(group, position, log);
+        if (plan.getState() != TranslationState.ACTIVE) {
+            // The validation of a commit in an offline partition must not block the consumer's other partitions.
+            return plan instanceof OffsetPlan.Wait && selector.keepsLocalOffset()
+                    ? new Committed(true, false)
+                    : new Pending("its translation waits for " + describeWait(plan));
+        }
         if (!selector.hasCandidates()) {
             return new Committed(false, false);
         }
+        OffsetValidity validity = OffsetValidator.validateCommit(position, selector, log, group.settings.site());
+        if (validity == OffsetValidity.TRUNCATED) {
+            TranslationRules.markOutdated(position);
+            selector = new CheckpointSelector(group, position, log);
+        }
         Translation translation = selector.selectTranslation();
-        if (translation == null) {
+        if (translation == null || validity == OffsetValidity.PENDING) {
             return new Pending("its translation waits for a lookup");
         }
-        return replacesOffset(position, selector, translation)
+        return validity == OffsetValidity.TRUNCATED || replacesOffset(position, selector, translation)
                 ? new Translated(translation)
                 : new Committed(selector.isOwnCommit(translation.checkpoint()), false);
     }

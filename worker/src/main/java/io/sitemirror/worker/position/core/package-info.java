@@ -27,6 +27,10 @@
  * <p>The committing site may not know of a lost tail. A position beyond a copy's end in a later leader epoch therefore
  * advances only once history IDs, the origin or another copy confirm that this epoch continues the copy.
  *
+ * <p>An offset counts only while the log has the records that it followed at its commit. {@code OffsetValidator} compares a
+ * converted commit with its checkpoint, and any other offset without a leader epoch with the elections and timestamps that
+ * follow it. After a truncation, the checkpoints are translated again. A start or rewind without one counts up to the truncation.
+ *
  * <p>A seed is the log start that a site commits for a partition which the group may read but has never committed.
  * Seeds cover subscribed and declared topics, and topics of which an {@code assign()} consumer has committed half of
  * the partitions or all but 8. If the group's pattern is unknown, they also cover new origins and similar names of

@@ -3,6 +3,7 @@ package io.sitemirror.worker.position.shell;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.kafka.group.GroupRecord;
 import io.sitemirror.worker.offsetsync.LocalPosition;
+import io.sitemirror.worker.offsetsync.OffsetValidity;
 import io.sitemirror.worker.position.core.Checkpoint;
 import io.sitemirror.worker.position.core.FastPath;
 import io.sitemirror.worker.position.core.PendingCommit;
@@ -172,10 +173,12 @@ final class AdvanceRunner {
         Progress previous = leading.progress();
         Progress progress = view.select(position)
                 .convertCommit(offset, leaderEpoch, timestampMs, OriginPosition.UNKNOWN_EPOCH, List.of(previous));
-        if (progress == null || !view.isVerified(offset)) {
+        OffsetValidity validity = leaderEpoch < 0 ? view.validateOffset(offset, timestampMs) : OffsetValidity.VALID;
+        if (progress == null || validity == OffsetValidity.PENDING || !view.isVerified(offset)) {
             return FastPath.LOOKUP_PENDING;
         }
-        boolean advance = progress.exact()
+        boolean advance = validity != OffsetValidity.TRUNCATED
+                && progress.exact()
                 && progress.staleEpoch() == previous.staleEpoch()
                 && progress.historyId() == previous.historyId()
                 && Objects.equals(progress.gaps(), previous.gaps())

@@ -8,6 +8,7 @@ import io.sitemirror.worker.history.OriginHistory;
 import io.sitemirror.worker.offsetsync.ConvertedCommit;
 import io.sitemirror.worker.offsetsync.LocalPosition;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
+import io.sitemirror.worker.offsetsync.OffsetValidity;
 import io.sitemirror.worker.offsetsync.OriginGap;
 import io.sitemirror.worker.position.core.LogView;
 import io.sitemirror.worker.position.core.Progress;
@@ -222,6 +223,20 @@ final class PartitionView implements LogView {
                 ? null
                 : notePending(offsets.identifyPosition(getPartition(), offset, commit.position()));
         return commit == null || identified == null ? null : Progress.of(commit, identified.historyId());
+    }
+
+    @Override
+    public OffsetValidity validateOffset(long offset, long timestampMs) {
+        OffsetValidity validity = offsets.validateOffset(getPartition(), offset, timestampMs);
+        pending |= validity == OffsetValidity.PENDING;
+        return validity;
+    }
+
+    @Override
+    public long findTruncationOffset(long offset, long timestampMs) {
+        long result = offsets.findTruncationOffset(getPartition(), offset, timestampMs);
+        pending |= result < 0;
+        return result;
     }
 
     @Override
