@@ -22,8 +22,12 @@ import org.jspecify.annotations.Nullable;
  * @param segmentLost whether the origin has lost records of that segment after {@code readEnd}
  */
 public record HistoryMatch(int segmentIndex, OriginPosition readEnd, boolean extendsCopy, boolean segmentLost) {
-    /** Returns null if history IDs do not decide, because a segment has none, or two have the position under one ID. */
-    public static @Nullable HistoryMatch find(OffsetMap map, OriginHistory history, HistoryPosition position) {
+    /**
+     * Returns null if history IDs do not decide, because a segment has none, or two have the position under one ID. See {@link
+     * #identifyPosition} for {@code syncsLate}.
+     */
+    public static @Nullable HistoryMatch find(
+            OffsetMap map, boolean syncsLate, OriginHistory history, HistoryPosition position) {
         int lastIndex = map.segments().size() - 1;
         HistoryMatch best = null;
         long bestOffset = -1;
@@ -32,7 +36,7 @@ public record HistoryMatch(int segmentIndex, OriginPosition readEnd, boolean ext
             if (!segment.start().topicId().equals(position.topicId())) {
                 continue;
             }
-            HistoryPosition end = identifyPosition(map, history, index, map.getSegmentEnd(index));
+            HistoryPosition end = identifyPosition(map, syncsLate, history, index, map.getSegmentEnd(index));
             long offset = history.findCommonEnd(position, end);
             if (end.historyId() == HistoryEntry.NO_ID
                     || (offset == bestOffset && offset > segment.start().offset())) {
@@ -102,13 +106,19 @@ public record HistoryMatch(int segmentIndex, OriginPosition readEnd, boolean ext
         return tails;
     }
 
-    /** Adds the history ID to {@code position}, which follows a record of the segment {@code index}. */
+    /**
+     * Adds the history ID to {@code position}, which follows a record of the segment {@code index}.
+     *
+     * @param syncsLate whether {@code map} was extended from headers. Otherwise a record without an ID has arrived without one,
+     *     and the known head may be one that a restore has lost
+     */
     public static HistoryPosition identifyPosition(
-            OffsetMap map, OriginHistory history, int index, OriginPosition position) {
+            OffsetMap map, boolean syncsLate, OriginHistory history, int index, OriginPosition position) {
         HistoryPosition result = map.identifyPosition(history, index, position);
         long segmentHeadId = map.segments().get(index).historyId();
         // The map gets a new head only with its next sync, and the history has it before the records.
-        boolean continues = result.historyId() == HistoryEntry.NO_ID
+        boolean continues = syncsLate
+                && result.historyId() == HistoryEntry.NO_ID
                 && index == map.segments().size() - 1
                 && history.chain().stream().anyMatch(entry -> entry.id() == segmentHeadId);
         return continues ? history.identifyPosition(history.getHeadId(), position) : result;

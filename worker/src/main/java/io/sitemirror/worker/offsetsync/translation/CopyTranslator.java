@@ -229,6 +229,7 @@ final class CopyTranslator extends PartitionTranslator implements TailProbe.List
             discardDerivedState();
         }
         boolean lossesChanged = !map.losses().equals(storedMap.losses());
+        boolean historyIdChanged = !map.segments().equals(storedMap.segments());
         storedMap = map;
         if (log.getLeaderEpoch() >= 0 && map.progress().localLeaderEpoch() == log.getLeaderEpoch()) {
             headers.retainRanges(map);
@@ -238,6 +239,8 @@ final class CopyTranslator extends PartitionTranslator implements TailProbe.List
         if (continues && lossesChanged) {
             // Commits that were converted from headers lack the loss.
             onInvalidation();
+        } else if (continues && historyIdChanged) {
+            onHistoryChanged();
         } else if (continues) {
             onLookupComplete();
         } else {
@@ -421,7 +424,7 @@ final class CopyTranslator extends PartitionTranslator implements TailProbe.List
         if (index < 0) {
             return HistoryPosition.of(position, HistoryEntry.NO_ID);
         }
-        return HistoryMatch.identifyPosition(map, history, index, position);
+        return HistoryMatch.identifyPosition(map, headerMap != null, history, index, position);
     }
 
     @Override
@@ -436,7 +439,9 @@ final class CopyTranslator extends PartitionTranslator implements TailProbe.List
         if (currentSearch != null && mayReuseEpoch(currentSearch.map(), history, position)) {
             return log.createPosition(Math.max(0, groupOffset), LocalPosition.Kind.UNVALIDATED);
         }
-        HistoryMatch match = currentSearch == null ? null : HistoryMatch.find(currentSearch.map(), history, position);
+        HistoryMatch match = currentSearch == null
+                ? null
+                : HistoryMatch.find(currentSearch.map(), headerMap != null, history, position);
         if (currentSearch == null || match == null) {
             return findLocalPosition(position.toOriginPosition(), gaps, groupOffset, readEndOffset);
         }
