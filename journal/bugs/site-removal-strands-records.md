@@ -9,6 +9,8 @@
 **Fix.** From the origin's disconnection on, each connected peer counts as the longer copy until it has answered a plain request with "no further record" (`PeerAnswers`).
 A peer whose copy keeps growing has answered once two complete streams continue each other. A reconnection of the origin or the peer ends an answer. The runbook also waits for the disconnection.
 
+The first version also ended the answers when the origin was declared lost, but kept following the peer, and so never asked again. An independent test found that both survivors then stayed unready.
+
 **Cost.** One more request per partition and outage. The problem appears for at least 3 s at each outage of an origin, and `/ready` is 503 for as long as a connected peer cannot read its copy.
 
 **Test.** `UnansweredPeerTest`

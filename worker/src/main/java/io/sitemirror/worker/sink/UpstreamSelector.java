@@ -183,6 +183,17 @@ final class UpstreamSelector implements PeerSearch.Listener {
     void onExportEnded() {
         answers.clear();
         retryImmediately();
+        if (following) {
+            stopFollowing();
+        }
+    }
+
+    private void stopFollowing() {
+        following = false;
+        reset();
+        if (queue.isSubscribedToPeer()) {
+            queue.unsubscribe();
+        }
     }
 
     /** Returns whether the origin is unreachable, while a peer is connected. */
@@ -341,11 +352,7 @@ final class UpstreamSelector implements PeerSearch.Listener {
                         || followsUnservedPeer()
                         || ((hasSeveralPeers || skipsAwaitedPeer)
                                 && context.scheduler().getNanoTime() - searchNanos > ROTATION_INTERVAL_NANOS))) {
-            following = false;
-            reset();
-            if (queue.isSubscribedToPeer()) {
-                queue.unsubscribe();
-            }
+            stopFollowing();
             longerCopySite = originServes ? null : longerCopySite;
         } else if (originServes
                 && longerCopySite != null

@@ -65,6 +65,18 @@ class UnansweredPeerTest {
     }
 
     @Test
+    void asksAFollowedPeerAgainOnceTheOriginIsDeclaredLost() {
+        sites.isolate(sites.north);
+        sites.advanceMillis(15_000);
+        sites.east.declareOriginLost();
+        sites.harbor.declareOriginLost();
+        sites.advanceMillis(3_000);
+
+        assertThat(sites.east.getProblemKinds()).doesNotContain(LONGER_COPY_AT_PEER);
+        assertThat(sites.harbor.getProblemKinds()).doesNotContain(LONGER_COPY_AT_PEER);
+    }
+
+    @Test
     void reportsWhileThePeerCannotReadItsCopy() {
         sites.east.getLog(0).setHealth(SimulatedLog.Health.LEADERLESS);
         sites.isolate(sites.north);
