@@ -213,6 +213,9 @@ class ClientSessionTest {
         InitProducerIdResponseData id =
                 callSession(producerSession, new InitProducerIdRequestData().setTransactionalId(null), 4);
         assertThat(id.producerId() >> 40).isEqualTo(2L << 16);
+        assertThat(id.producerId())
+                .isEqualTo(ProducerIds.toClientId(SimulatedSite.ROUTE, 1, 9))
+                .isNotEqualTo(ProducerIds.toClientId(SimulatedSite.ROUTE, 1, 10));
         callSession(producerSession, SampleRequests.createProduce("orders", 2L << 56 | 9), 9);
         ProduceRequestData local = (ProduceRequestData) site.requests.get(site.requests.size() - 1);
         RecordBatch batch = ((MemoryRecords) local.topicData()

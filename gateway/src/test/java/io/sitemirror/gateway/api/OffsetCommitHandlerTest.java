@@ -304,6 +304,25 @@ class OffsetCommitHandlerTest extends GroupScenario {
         assertThat(site.getCopyOffset()).isEqualTo(4);
     }
 
+    @Test
+    void consumerThatNeverCommitsContinuesFromAPositionAmongAdoptedRecords() throws Exception {
+        site.copy.setPrefix(new LocalPrefix(10, 1, 0, 110));
+        ClientSession reader = openReader();
+        fetchRecords(reader, toPosition(106));
+        site.resetTimeMs += PendingResets.PROPAGATION_DELAY_MS;
+
+        PartitionData response = fetchRecords(reader, toPosition(106));
+
+        expectFailure(
+                "gateway-recreation-stalls-running-consumer",
+                "records or a reset",
+                () -> assertThat(response)
+                        .matches(
+                                data -> data.records().sizeInBytes() > 0
+                                        || data.errorCode() == Errors.OFFSET_OUT_OF_RANGE.code(),
+                                "records or a reset"));
+    }
+
     /** Returns the connection of a consumer that has come from the replacement, and has been told to reset its position. */
     private ClientSession passLostTail() throws Exception {
         site.storeCopyOffset(4);

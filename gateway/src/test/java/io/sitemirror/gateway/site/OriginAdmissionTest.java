@@ -1,5 +1,6 @@
 package io.sitemirror.gateway.site;
 
+import static io.sitemirror.testing.KnownBug.expectFailure;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,6 +20,14 @@ class OriginAdmissionTest implements OriginAdmission.Evidence {
 
         peerConnected = true;
         assertThat(admission.findRefusal()).isNull();
+    }
+
+    @Test
+    void restartedSiteServesItsRecordsWhileAllPeersAreDark() {
+        expectFailure(
+                "gateway-restart-withholds-origins",
+                "may have been restored",
+                () -> assertThat(admission.findRefusal()).isNull());
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.sitemirror.worker.config;
 
+import static io.sitemirror.testing.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -26,6 +27,15 @@ class NamePatternTest {
         for (String expression : List.of("(?!x)(.*a){30}b", "(|)".repeat(40) + "(?!)")) {
             assertThatThrownBy(() -> new NamePattern(expression)).hasMessageContaining("exponential time");
         }
+    }
+
+    /** It needs Java's matcher, which tries every split of a name among the repetitions. */
+    @Test
+    void refusesLookaroundWithManyRepetitions() {
+        expectFailure(
+                "group-pattern-stack-overflow",
+                "Expecting code to raise a throwable",
+                () -> assertThatThrownBy(() -> new NamePattern("(?!x)" + ".*a".repeat(12) + ".*b")));
     }
 
     @ParameterizedTest

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.UnaryOperator;
@@ -47,8 +48,8 @@ class DeletionSimulationTest {
         /** By site and origin, the last commit. A site keeps it during a conflict. */
         private final Map<List<String>, Long> lastCommits = new HashMap<>();
 
-        /** By site and origin, the offsets at the restarts after deletions. A participant of a conflict keeps those too. */
-        private final Map<List<String>, Set<Long>> offsetsAtRestarts = new HashMap<>();
+        /** By site and origin, the offset at the last restart after a deletion. A participant of a conflict keeps that too. */
+        private final Map<List<String>, Long> offsetsAtRestart = new HashMap<>();
 
         /** Where the group has restarted without offsets since the last cut ended, or null. */
         private @Nullable SimulatedSite restartSite;
@@ -123,9 +124,8 @@ class DeletionSimulationTest {
                 // The restart after a deletion is a reset of all partitions.
                 processedOffsets.clear();
                 restartSite = site;
-                mesh.sites.forEach(other -> ORIGINS.forEach(origin -> offsetsAtRestarts
-                        .computeIfAbsent(List.of(other.name, origin), unused -> new HashSet<>())
-                        .add(other.fetchPosition(GROUP, origin))));
+                mesh.sites.forEach(other -> ORIGINS.forEach(origin ->
+                        offsetsAtRestart.put(List.of(other.name, origin), other.fetchPosition(GROUP, origin))));
             }
             deletedSites.removeIf(deleted -> mesh.isConnected(site, deleted));
             lastSite = site;
@@ -203,6 +203,7 @@ class DeletionSimulationTest {
                         .as("conflicts after %s", events)
                         .noneMatch(origin -> lastSite.hasConflict(GROUP, origin));
             }
+            assertThat(mesh.sites).as("participants after %s", events).noneMatch(Scenario::isParticipant);
         }
 
         /** A seed is as good as no offset. */
@@ -211,9 +212,13 @@ class DeletionSimulationTest {
                 long position = site.fetchPosition(GROUP, origin);
                 boolean conflict = site.hasConflict(GROUP, origin);
                 List<String> key = List.of(site.name, origin);
-                if ((conflict && position == lastCommits.getOrDefault(key, -1L))
-                        || (isParticipant(site)
-                                && offsetsAtRestarts.getOrDefault(key, Set.of()).contains(position))) {
+                if (conflict && position == lastCommits.getOrDefault(key, -1L)) {
+                    continue;
+                }
+                if (isParticipant(site) && Objects.equals(offsetsAtRestart.get(key), position)) {
+                    assertThat(site.getProblemKinds())
+                            .as("problems at %s after %s", site.name, events)
+                            .contains("position_conflict");
                     continue;
                 }
                 boolean mayRepeat = (position < 0 && deletedSites.contains(site)) || conflict;

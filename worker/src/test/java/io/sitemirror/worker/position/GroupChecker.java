@@ -155,10 +155,8 @@ final class GroupChecker {
                         .anyMatch(other ->
                                 !group.isActive(other) && mayHaveStartedLater(other, site) && !other.equals(site))) {
             site.getLogs().forEach((partition, log) -> {
-                // The trial is also discarded in the partitions that the run has not discovered.
-                boolean discovered = group.findConsumer(site).hasStarted(partition);
-                int position = discovered ? log.toIndex(group.fetchOffset(site, partition)) : 0;
-                if ((!discovered || group.fetchOffset(site, partition) >= 0)
+                int position = log.toIndex(group.fetchOffset(site, partition));
+                if (group.fetchOffset(site, partition) >= 0
                         && position < getHistory(partition).getMaxCommit()) {
                     getHistory(partition).addPossibleRewind(site.name);
                     getHistory(partition).addCommit(site.name, position, nowNanos);

@@ -1,11 +1,13 @@
 package io.sitemirror.worker.position;
 
+import static io.sitemirror.testing.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.sitemirror.worker.position.query.FailoverReport;
 import io.sitemirror.worker.position.query.GroupCommandClient;
 import io.sitemirror.worker.position.query.Verdict;
+import io.sitemirror.worker.position.session.ShardId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -104,6 +106,23 @@ class GroupCommandTest extends CommitScenario {
         mesh.advanceSeconds(10);
 
         assertThat(mesh.sites).map(site -> site.fetchPosition(TRIAL, ORIGIN)).containsExactly(-1L, 900L, -1L);
+    }
+
+    @Test
+    void commitsOfARehearsalReachNoOtherSiteAfterTheLossOfTheState() throws Exception {
+        createClient(east).markRehearsal(TRIAL);
+        east.commitPosition(TRIAL, ORIGIN, 700);
+        mesh.advanceSeconds(10);
+
+        east.killWorkers();
+        east.coordinator.getLog(ShardId.STATE_TOPIC, TRIAL).truncate(0);
+        east.restoreWorkers();
+        mesh.advanceSeconds(15);
+
+        expectFailure(
+                "deleted-checkpoints-mirror-rehearsal",
+                "but was: 700L",
+                () -> assertThat(north.fetchPosition(TRIAL, ORIGIN)).isEqualTo(-1));
     }
 
     @Test

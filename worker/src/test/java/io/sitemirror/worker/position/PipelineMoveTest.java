@@ -1,5 +1,6 @@
 package io.sitemirror.worker.position;
 
+import static io.sitemirror.testing.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.worker.position.query.FailoverReport;
@@ -73,19 +74,24 @@ class PipelineMoveTest extends CommitScenario {
     @Test
     void declaredJobWithoutTransactionsIsRewoundToo() throws Exception {
         configureGroups("subscriptions: [{pattern: invoicer, topics: orders, writes-output: true}]");
-        for (int step = 0; step < 60; step++) {
-            if (step == 50) {
-                stopCopying();
-            }
-            harbor.commitPosition(JOB, ORIGIN, ++position);
-            mesh.advanceSeconds(1);
-        }
-        stopHarbor();
+        strandOutputWithoutTransactions();
 
         assertThat(countStrandedGroups()).isEqualTo(Map.of("north", 0, "harbor", 1));
         assertThat(moveJob(Mode.MOVE)).isEqualTo(State.OUTPUT_STRANDED);
         assertThat(moveJob(Mode.CONSISTENT_MOVE)).isEqualTo(State.SOURCE_UNREACHABLE);
         assertThat(east.fetchPosition(JOB, ORIGIN)).isBetween(30L, 49L);
+    }
+
+    @Test
+    void undeclaredJobWithoutTransactionsPassesNoInputWhoseOutputIsStranded() {
+        strandOutputWithoutTransactions();
+
+        moveJob(Mode.CONSISTENT_MOVE);
+
+        expectFailure(
+                "output-without-transactions-is-stranded",
+                "60L",
+                () -> assertThat(east.fetchPosition(JOB, ORIGIN)).isLessThan(50));
     }
 
     @Test
@@ -155,6 +161,17 @@ class PipelineMoveTest extends CommitScenario {
                     .accept(true);
             mesh.advanceSeconds(1);
         }
+    }
+
+    private void strandOutputWithoutTransactions() {
+        for (int step = 0; step < 60; step++) {
+            if (step == 50) {
+                stopCopying();
+            }
+            harbor.commitPosition(JOB, ORIGIN, ++position);
+            mesh.advanceSeconds(1);
+        }
+        stopHarbor();
     }
 
     private void stopCopying() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.testing.KnownBug;
+import io.sitemirror.worker.testing.SimulatedBrokers;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -185,10 +186,22 @@ class RaisedStartTest {
 
         assertThat(fetchIndex("east")).isEqualTo(10);
     }
+
     /** The slower consumer falls behind the ranges that the offset map retains. */
     @ParameterizedTest
     @CsvSource({"1", "4"})
     void deletionOfExpiredRecordsAfterEachCommitHoldsNoSite(int recordsPerCommit) {
+        verifyDeletionsOfExpiredRecords(recordsPerCommit, 1_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1", "4"})
+    void deletionOfExpiredRecordsDirectlyAfterEachCommitHoldsNoSite(int recordsPerCommit) {
+        KnownBug.expectFailure(
+                "read-records-become-gap", "but was: 10", () -> verifyDeletionsOfExpiredRecords(recordsPerCommit, 0));
+    }
+
+    private void verifyDeletionsOfExpiredRecords(int recordsPerCommit, int deletionDelayMs) {
         mesh.getSite("north").topicConfigs = Map.of(TopicConfig.RETENTION_MS_CONFIG, "20000");
         addSecondPartition();
         commitAndWait("harbor", 10);
@@ -197,9 +210,9 @@ class RaisedStartTest {
 
         for (int index = 20; index <= 60; index += recordsPerCommit) {
             commitIndex("harbor", index);
-            mesh.advanceSeconds(1);
+            mesh.simulation.advanceTime(Duration.ofMillis(deletionDelayMs));
             log.log.deleteRecordsBefore(log.toOffset(index));
-            mesh.simulation.advanceTime(Duration.ofMillis(9_450));
+            mesh.simulation.advanceTime(Duration.ofMillis(10_450 - deletionDelayMs));
 
             assertThat(fetchIndex("north")).isEqualTo(index);
         }
@@ -225,6 +238,25 @@ class RaisedStartTest {
             assertThat(fetchIndex(otherSite)).isLessThanOrEqualTo(20);
         }
         assertThat(fetchIndex(otherSite)).isEqualTo(20);
+    }
+
+    /** The leader of the partition fails after the deletion, so no lookup of its log start is answered for 5 s. */
+    @ParameterizedTest
+    @CsvSource({"north", "harbor"})
+    void overtakenMemberHasItsGapWhileTheLogStartIsUnknown(String site) {
+        SimulatedBrokers brokers = mesh.getSite(site).cluster.getBrokers();
+        brokers.setBrokerCount(40);
+        joinGroup(site);
+        commitAndWait(site, 20);
+        deleteRecordsWithoutWait(site, 30);
+        brokers.failBroker(brokers.getLeaderId(mesh.getSite(site).findLog(PARTITION).partition), Duration.ofSeconds(5));
+
+        commitAndWait(site, 40);
+
+        KnownBug.expectFailure(
+                "commit-at-log-start-skips",
+                "but was: 40",
+                () -> assertThat(fetchIndex("east")).isEqualTo(20));
     }
 
     /** A consumer that was reset to the log start can commit exactly that offset. */
@@ -363,16 +395,27 @@ class RaisedStartTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"north, harbor, 250", "harbor, north, 250", "north, harbor, 1000", "harbor, north, 1000"})
+    void deletionAfterEachCommitHoldsNoSite(String source, String target, int deletionDelayMs) {
+        verifyDeletionsAfterCommits(source, target, deletionDelayMs);
+    }
+
+    @ParameterizedTest
     @CsvSource({"north, harbor", "harbor, north"})
-    void deletionAfterEachCommitHoldsNoSite(String source, String target) {
+    void deletionDirectlyAfterEachCommitHoldsNoSite(String source, String target) {
+        KnownBug.expectFailure(
+                "read-records-become-gap", "but was: 10", () -> verifyDeletionsAfterCommits(source, target, 0));
+    }
+
+    private void verifyDeletionsAfterCommits(String source, String target, int deletionDelayMs) {
         commitAndWait(source, 10);
         mesh.advanceSeconds(2);
 
         for (int index = 20; index <= 60; index += 4) {
             commitIndex(target, index);
-            mesh.advanceSeconds(1);
+            mesh.simulation.advanceTime(Duration.ofMillis(deletionDelayMs));
             deleteRecordsWithoutWait(target, index);
-            mesh.simulation.advanceTime(Duration.ofMillis(9_450));
+            mesh.simulation.advanceTime(Duration.ofMillis(10_450 - deletionDelayMs));
         }
 
         assertThat(fetchIndex(source)).isEqualTo(60);

@@ -99,10 +99,6 @@ final class SimulatedConsumer {
         return subscriptionOffsets.getOrDefault(topic, Long.MAX_VALUE) < logOffset;
     }
 
-    boolean hasStarted(OriginPartition partition) {
-        return assignments.containsKey(partition);
-    }
-
     /** Seeks to an offset below the last commit in each partition, and commits it. */
     void rewindPositions() {
         assignments.forEach((partition, assignment) -> {

@@ -1,5 +1,6 @@
 package io.sitemirror.worker.position;
 
+import static io.sitemirror.testing.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.worker.kafka.group.GroupRecord;
@@ -163,6 +164,24 @@ class TrialRunTest extends TwoPartitionScenario {
         // Members that have not subscribed within the time of a discovery do not read the topic.
         mesh.advanceSeconds(320);
         assertThat(fetchNewTopicPosition(north)).isEqualTo(50);
+    }
+
+    /** Production is at the log end, so it never advances behind the trial. */
+    @Test
+    void caughtUpProductionThatRestartsBeforeItsDiscoveryFindsTheLogStart() {
+        joinGroup(north);
+        productionPosition = 898;
+        runProduction(2);
+        mesh.sites.forEach(site -> SeedingTest.addCopies(site, "audit"));
+        runTrialInNewTopic();
+        runProduction(7);
+
+        leaveGroup(north);
+
+        expectFailure(
+                "trial-kept-in-other-partitions",
+                "but was: 50L",
+                () -> assertThat(fetchNewTopicPosition(north)).isZero());
     }
 
     private void runTrialInNewTopic() {

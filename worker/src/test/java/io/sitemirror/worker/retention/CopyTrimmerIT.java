@@ -1,5 +1,6 @@
 package io.sitemirror.worker.retention;
 
+import static io.sitemirror.testing.KnownBug.expectFailure;
 import static io.sitemirror.worker.topic.admin.TopicAdmin.getResult;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -349,6 +350,19 @@ class CopyTrimmerIT {
         assertThat(harbor.findFormerTopics(12, 0)).isEqualTo(FormerTopics.NONE);
         harbor.recreateOrigin();
         assertThat(harbor.findFormerTopics(12, 2)).isEqualTo(new FormerTopics(3, harbor.keptLimits));
+    }
+
+    /** The origin's retention is the same before and after its recreation. */
+    @Test
+    void offersPeersNoOperatorsLimitAfterARecreation() {
+        harbor.keptLimits = Map.of("retention.ms", Long.MAX_VALUE);
+        harbor.copyRecords(0, 10);
+        harbor.recreateOrigin();
+
+        expectFailure(
+                "operator-retention-spreads-to-peers",
+                "retention.ms",
+                () -> assertThat(harbor.findFormerTopics(1, 0)).isEqualTo(FormerTopics.NONE));
     }
 
     @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sitemirror.worker.kafka.ProducerIdentity;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
+import io.sitemirror.worker.status.Problem;
 import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
 import java.nio.ByteBuffer;
@@ -43,6 +44,29 @@ class OpenRecordBugsTest extends LinkedSinkScenario {
                 "restore-hidden-by-retention",
                 "incidents",
                 () -> assertThat(target.problems.getProblems()).as("incidents").isNotEmpty());
+    }
+
+    @Test
+    void compactedCopyEndsWithTheValueThatItsOriginServesAfterALostTombstone() {
+        copyFirstRecord("compact");
+        appendRecord(1, null);
+        runSink();
+        origin.truncate(1);
+        appendRecord(2, VALUE);
+
+        runSink();
+
+        assertThat(target.problems.getProblems()).map(Problem::kind).contains("origin_diverged");
+        ByteBuffer key = origin.getRecordHistory().get(0).key();
+        List<LogRecord> records = copy.getRecordHistory().stream()
+                .filter(record -> key.equals(record.key()))
+                .toList();
+        expectFailure(
+                "lost-tail-compacts-live-records",
+                "last value of the key",
+                () -> assertThat(records.get(records.size() - 1).value())
+                        .as("last value of the key")
+                        .isEqualTo(VALUE));
     }
 
     @Test

@@ -90,6 +90,12 @@ class PeerCopyTest {
         assertThat(sites.east.problems.getProblems())
                 .extracting(Problem::cause)
                 .noneMatch(cause -> cause.contains("has the longer copy") && !cause.contains("has not answered"));
+        sites.simulation.advanceUntil(
+                () -> !sites.east.getProblemKinds().contains(LongerCopyReporter.LONGER_COPY_AT_PEER),
+                Duration.ofMinutes(1));
+        assertThat(partition.getCopiedNumbers(sites.harbor).size())
+                .as("records at Harbor when East's problem ends")
+                .isLessThan(3_005);
 
         sites.advanceMillis(60_000);
         assertHarborHas(3_005);

@@ -59,19 +59,7 @@ class SinkFaultTest extends SinkScenario {
     /** The batch is sent before the exception, so the retry must find it in the log. */
     @Test
     void exceptionAfterAnAppendDuplicatesNothing() {
-        fixture.contextDecorator = context -> new SinkContext(
-                context.scheduler(),
-                interceptResults(ProduceClient.class, context.producer(), "createAppender", this::injectAppendFault),
-                context.transactions(),
-                context.reader(),
-                context.feed(),
-                context.peers(),
-                context.copies(),
-                context.syncs(),
-                context.requirements(),
-                context.prefixAuditor(),
-                context.membership(),
-                context.problems());
+        decorateContext(this::injectAppendFault, UnaryOperator.identity());
         fixture.startOwner();
         copyRecords(2);
 
@@ -85,21 +73,11 @@ class SinkFaultTest extends SinkScenario {
 
     @Test
     void exceptionAfterAnUnknownOutcomeDoesNotEndTheWorker() {
-        fixture.contextDecorator = context -> new SinkContext(
-                context.scheduler(),
-                interceptResults(ProduceClient.class, context.producer(), "createAppender", this::injectUnknownOutcome),
-                context.transactions(),
-                context.reader(),
-                context.feed(),
-                context.peers(),
-                context.copies(),
-                context.syncs(),
-                interceptResults(CopyRequirements.class, context.requirements(), "requireBatchSize", unused -> {
+        decorateContext(
+                this::injectUnknownOutcome,
+                requirements -> interceptResults(CopyRequirements.class, requirements, "requireBatchSize", unused -> {
                     throw new IllegalStateException(FaultyBatchReader.MESSAGE);
-                }),
-                context.prefixAuditor(),
-                context.membership(),
-                context.problems());
+                }));
         fixture.startOwner();
         copyRecords(1);
 
@@ -107,6 +85,23 @@ class SinkFaultTest extends SinkScenario {
         copyRecords(1);
 
         assertThat(faulty).isFalse();
+    }
+
+    private void decorateContext(
+            UnaryOperator<Object> appenderDecorator, UnaryOperator<CopyRequirements> requirementsDecorator) {
+        fixture.contextDecorator = context -> new SinkContext(
+                context.scheduler(),
+                interceptResults(ProduceClient.class, context.producer(), "createAppender", appenderDecorator),
+                context.transactions(),
+                context.reader(),
+                context.feed(),
+                context.peers(),
+                context.copies(),
+                context.syncs(),
+                requirementsDecorator.apply(context.requirements()),
+                context.prefixAuditor(),
+                context.membership(),
+                context.problems());
     }
 
     /** The next append fails with an error that the writer passes to {@link CopyRequirements}. */

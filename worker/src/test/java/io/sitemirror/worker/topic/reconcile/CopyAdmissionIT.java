@@ -1,5 +1,6 @@
 package io.sitemirror.worker.topic.reconcile;
 
+import static io.sitemirror.testing.KnownBug.expectFailure;
 import static io.sitemirror.worker.testing.TestTopics.createAcl;
 import static io.sitemirror.worker.topic.admin.TopicAdmin.getResult;
 import static org.apache.kafka.common.acl.AclOperation.READ;
@@ -285,6 +286,49 @@ class CopyAdmissionIT {
                 createAcl(TOPIC, "tenders", "bidder", ALLOW, READ));
 
         waitForCopying("north.tenders");
+    }
+
+    /** No site has a record of the former topic. */
+    @Test
+    void emptyFormerTopicWithholdsNoLaterOne() {
+        grantLocally("north.bids", "bidder");
+        exportTopic("bids", AclPolicy.DENY_BY_DEFAULT);
+        waitForRefusal("north.bids", "User:bidder");
+        exportOrigin(
+                new OriginTopic("north", "bids", Uuid.randomUuid(), 1, Map.of()),
+                AclPolicy.DENY_BY_DEFAULT,
+                createAcl(TOPIC, "bids", "bidder", ALLOW, READ));
+        harbor.runCyclesUntil(() -> {});
+
+        expectFailure(
+                "acl-cleanup-exposes-former-records",
+                "but not a former topic",
+                () -> assertThat(harbor.findProblems("north.bids")).isEmpty());
+    }
+
+    /** A recreated topic's records follow the former topic's in the same copy. */
+    @Test
+    void grantOnARecreatedTopicDoesNotCoverTheFormerRecords() {
+        harbor.config.set(TestConfigs.createThreeSites("replication: {sync-acls: true}"));
+        grantLocally("north.wages", "worker");
+        exportTopic("wages", AclPolicy.DENY_BY_DEFAULT, createAcl(TOPIC, "wages", "clerk", ALLOW, READ));
+        waitForCopying("north.wages");
+
+        exportOrigin(
+                new OriginTopic("north", "wages", Uuid.randomUuid(), 1, Map.of()),
+                AclPolicy.DENY_BY_DEFAULT,
+                createAcl(TOPIC, "wages", "newcomer", ALLOW, READ));
+        harbor.runCyclesUntil(
+                () -> assertThat(describeAcls()).contains(createAcl(TOPIC, "north.wages", "newcomer", ALLOW, READ)));
+
+        TopicAccess access = new TopicAccess(
+                AclPolicy.DENY_BY_DEFAULT, harbor.reconcileAcls().localAcls());
+        expectFailure(
+                "acl-cleanup-exposes-former-records",
+                "access to the former records",
+                () -> assertThat(access.mayRead("north.wages", "User:newcomer"))
+                        .as("access to the former records")
+                        .isFalse());
     }
 
     @Test
