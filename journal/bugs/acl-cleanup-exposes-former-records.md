@@ -31,3 +31,5 @@ A tool that deletes a topic's grants before the topic, and then creates both aga
 |---|---|---|
 | A topic and then its grant were deleted, and both were created again. The grant's removal was exported first, and became a lasting denial. | `DeletedTopicAcls` retains grants too. | `DeletedTopicAclsTest` |
 | A withheld topic blocked every later one of its name, although no peer could send its records. | Former readers count only if the topic flows to another target too. With such a peer the refusal remains, also for an empty topic, because a peer lists no copy that it withholds. | `CopyAdmissionIT.formerTopicThatNoPeerGetsWithholdsNoLaterOne` |
+
+`CopyAdmissionIT.grantOnARecreatedTopicDoesNotCoverTheFormerRecords` and `emptyFormerTopicWithholdsNoLaterOne` are expected to fail.

@@ -13,4 +13,4 @@
 **What remains.** Until the conflict is declared, a stopped site still follows the other. If a participant is unreachable and has never exported a partition, the third site gets the other participant's position in it.
 
 **Tests.** `GroupConflictTest`, whose five cases failed before, and the episode `CONFLICT` of `GroupDecisionSimulationTest`.
-`DeletionSimulationTest` let a participant keep only its own last commit. It now also permits the offset that the participant held when another site restarted the group.
+`DeletionSimulationTest` let a participant keep only its own last commit. It now also permits the offset that the participant held when the group last restarted, while that site reports the conflict.

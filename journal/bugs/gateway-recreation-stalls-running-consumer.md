@@ -10,6 +10,6 @@ That gave all earlier records numbers of this site alone, among which a position
 **Fix.** A segment without records renumbers no predecessor. A commit of a position that cannot be located returns its consumer to the group's offset: a member rejoins, and an `assign()` consumer is rewound.
 A consumer that never commits still waits among adopted records until it is restarted.
 
-**Test.** `LogNumberingTest`, and `OffsetCommitHandlerTest.consumerWhosePositionIsAmongAdoptedRecordsIsReturnedToItsGroupsOffset`.
+**Test.** `LogNumberingTest`, and `OffsetCommitHandlerTest.consumerWhosePositionIsAmongAdoptedRecordsIsReturnedToItsGroupsOffset`. `consumerThatNeverCommitsContinuesFromAPositionAmongAdoptedRecords` is expected to fail.
 
 **Cost.** A position that an application has stored from the wrong numbers repeats the partition.

@@ -9,6 +9,6 @@ Fixed if the active site reaches any peer; otherwise it is refused. **Found by**
 **Fix.** A peer whose checkpoints reach the site's workers counts too, because it also sends them the history that a restore has lost. Until there is evidence, `/ready` fails and names the command.
 Without any peer, a restore and a restart of the brokers leave the same bytes, so the operator's `switch --force` must decide.
 
-**Test.** `OriginAdmissionTest`.
+**Test.** `OriginAdmissionTest`, whose `restartedSiteServesItsRecordsWhileAllPeersAreDark` is expected to fail.
 
 **Cost.** One status query per second while the origins are withheld. A load balancer that follows `/ready` then stops the gateway's producers too.

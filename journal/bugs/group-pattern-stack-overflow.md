@@ -11,3 +11,4 @@
 **Test.** `NamePatternTest`.
 
 **Cost.** One thread per match that overflows.
+`NamePatternTest.refusesLookaroundWithManyRepetitions` is expected to fail.

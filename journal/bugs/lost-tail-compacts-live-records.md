@@ -11,4 +11,4 @@ Open. **Found by** an independent test of records.
 | Pause the compaction of a copy with a lost tail | A table that is built from the copy is just as wrong, because the tail is still last. The cleaner has usually run before the restore, and the copy would grow without end. |
 | Append the origin's current record for each key of the tail | The only correct result. It repeats origin offsets in the copy, which the offset map, the peers and `verify` must then accept. Not built. |
 
-No test shows this bug yet.
+**Test.** `OpenRecordBugsTest.compactedCopyEndsWithTheValueThatItsOriginServesAfterALostTombstone` is expected to fail.

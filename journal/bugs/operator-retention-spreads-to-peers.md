@@ -7,3 +7,5 @@ Open, and not tried. **Found by** an independent model's test of the fix of [ref
 **Cause.** Once a copy has a former topic's records, `FormerTopicFinder` offers the peers all its kept limits. The catalog does not say whether a kept limit is an operator's or a former topic's.
 
 **Why the fix stays.** Without it, a refilled copy loses records. A correction needs the former topic's limits as a catalog entry of their own.
+
+**Test.** `CopyTrimmerIT.offersPeersNoOperatorsLimitAfterARecreation` is expected to fail.

@@ -13,4 +13,4 @@ some lag is always left when a site goes dark, so the gate would refuse every co
 
 **Cost.** About 400 bytes per position of such a group. Workers of release 0.3.0 refuse the setting.
 
-**Test.** `PipelineMoveTest.declaredJobWithoutTransactionsIsRewoundToo`.
+**Test.** `PipelineMoveTest.declaredJobWithoutTransactionsIsRewoundToo`. `undeclaredJobWithoutTransactionsPassesNoInputWhoseOutputIsStranded` is expected to fail.

@@ -15,3 +15,6 @@ A position that repeats nothing here would skip there.
 
 The [gap at a group's own site](raised-start-passes-records.md) added a second case: a commit long after the deletion of records that the consumer has read. It stays, because the same history otherwise skips.
 `lateCommitOfRecordsThatWereReadBeforeTheirDeletionHoldsNoSite` is expected to fail.
+
+The [lookup after each commit](commit-at-log-start-skips.md) added a third, which worked in 0.3.0: a deletion directly after the commit.
+`deletionDirectlyAfterEachCommitHoldsNoSite` and `deletionOfExpiredRecordsDirectlyAfterEachCommitHoldsNoSite` are expected to fail.

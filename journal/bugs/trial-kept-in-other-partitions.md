@@ -10,8 +10,8 @@
 While members may still discover a new topic, for 315 s, it keeps its seed instead of taking a later run's position.
 
 **Cost.** Where production has only had the trial site's earlier checkpoint, which the trial has replaced, it repeats from its own last commit or the log start.
-An aborted move is such a trial, so the simulation's exemption for it now also covers the partitions that the earlier run has not discovered.
+An aborted move is such a trial.
 
 **What remains.** A trial is recognized only in a partition in which production advances behind it. If production is caught up, and restarts before it has discovered a new topic, it takes the trial's position there.
 
-**Tests.** `TrialRunTest`, and the episode `TRIAL` of `GroupDecisionSimulationTest`.
+**Tests.** `TrialRunTest`, and the episode `TRIAL` of `GroupDecisionSimulationTest`. `caughtUpProductionThatRestartsBeforeItsDiscoveryFindsTheLogStart` is expected to fail.

@@ -1,0 +1,69 @@
+# Review of the tests and promises that changed after 0.3.0
+
+An independent model's review of every existing test, oracle, fixture and documented limit that was changed or deleted between 35f0e04a and 6e72f2fd. The model wrote none of those changes.
+It read each difference, and ran the former `RaisedStartTest`, `GroupChecker` and `DeletionSimulationTest` against the product at f8b5c990. Changes that only add cases or follow a signature are omitted.
+
+## Weaker
+
+| Test | Change | Finding | Now |
+|---|---|---|---|
+| `RaisedStartTest`, two tests of a purge after each commit | A wait of 1 s before the purge | The four former cases fail, and passed in 0.3.0. The other sites stay at record 10 of 60. | They are back, as [expected failures](bugs/read-records-become-gap.md). A purge after 250 ms must pass. |
+| `GroupChecker` | A rewind to the log start was permitted in partitions that a run had not discovered. | None of the seeds 0 to 3,999 of `PositionSimulation` needs it. | Removed. `TrialRunTest` covers the intended rewind. |
+| `DeletionSimulationTest` | A participant of a conflict was exempt at any offset that it had held at any restart. | The former oracle fails seeds 57, 99, 287 and 534, because it required a participant to follow the other site. The exemption relied on the product's own list of participants. | Only the last restart counts, the site must report `position_conflict`, and no participant may remain after an episode. |
+| `PeerCopyTest.namesThePeerWhileItsCopyIsLonger` | The longer survivor could report an unanswered peer for 60 s. | The report is intended, and ends within 3 s. | It must end before the peer has caught up. |
+| `ClientSessionTest`, producer IDs | The low 40 bits were ignored, so a constant ID passed. | They are shifted by design. | They must follow from the broker's ID. |
+| `PositionSimulationTest.KNOWN_VIOLATIONS` | Seeds 421 and 727 are expected to fail. | Neither kind of violation is new: 0.3.0 violates the oracle of 421 in seeds 2284 and 3439, and the four of 727 in seed 1566. Of seeds 1,000 to 3,999, six fail in 0.3.0 and eight at f8b5c990, all by repeats, delays or reports. | Kept. Each names its exact oracles. |
+
+Any change in the number of broker requests changes the scenarios of the position simulation, so its default seeds are a sample with about two failures per 1,000. Separate random sequences for scenarios and latencies would make them regression tests.
+
+## Wrong before, or as strict
+
+| Test | Verdict |
+|---|---|
+| `RaisedStartTest`, a deletion that ends at a commit | Wrong before. Four cases required the other sites to pass records that a consumer which was reset to the log start has not read. |
+| `DeclaredSubscriptionTest`, a dark site | Wrong before. The gate admitted a new group without `accept=no_position`. |
+| `TopicReconciliationIT`, the ACLs of an ended export | Wrong before. It required the deletion of a denial that protects former records. |
+| `FallbackLimitsTest`, and the fallback cases of `CopyTrimmerIT`, `CopyConfigsTest` and `TopicReconciliationIT` | Their code is deleted. The replacements require that no record expires, and that a limit of 0.3.0 is removed. |
+| `TrimHistoryTest` | Its cap now needs a full disk. `CopyTrimmerIT` requires that there is none otherwise. |
+| `SettingsCheckTest`, `ClusterCheckIT`, `SecuredDeploymentIT`, the testbed's file | Stricter. The former cases accept the risks and keep their results, and new ones require a failure by default. |
+| `MixedSubscriptionTest` | Equal. Its `READY` was an unused parameter. |
+| `SurvivorSimulation`, `OriginHistoryModel`, `ThreeSiteFixture` | Stricter. No existing episode or oracle is relaxed. A killed worker's problem is cleared, as in a real process, and can then excuse no missing record. |
+| `ManualScheduler`, `SimulatedLogReader` | Stricter. Clocks can be negative, without a draw from the seed's sequence, and lookups by timestamp find markers. |
+| `ClientSessionTest`, metadata; `FetchCursorTest`; the gateway's `SimulatedSite` | Stricter: all seven slots, random response limits, and denied offset fetches. |
+| `MissingCopyStatusTest` | Equal. Its owner now has a checkpoint status, because none means an unknown age. |
+
+## Promises that say less
+
+| Subject | Change | Verdict |
+|---|---|---|
+| Patterns | One that repeats a group must be valid in RE2. | It refuses files that worked, and needs its upgrade step. |
+| A purge after a commit | It holds the other sites, if it follows within about 0.2 s. | A regression that only repeats, in exchange for a skip |
+| A full disk without the Delete ACL | Copying stops at 10% free. The brokers expired records at 25%. | A refusal instead of a loss |
+| Replacing a lost site | Adopted records are excepted. | It was never true. The bug is open, with a test. |
+| `failover --consistent` | It also repeats since any open transaction. | The former bound skipped. |
+| The origin of a one-way flow | It is protected only once the group has run there. | Narrower. Until then it has no position of its own to protect. |
+| Memory per position | 450 bytes instead of 350 | Narrower. The review did not measure it. |
+| `config_mismatch` | `replication` and `groups` are not compared with workers of 0.3.0. | Narrower during the upgrade |
+
+Four new or rewritten known issues lacked the label **Bug**, which says that they follow from Kafka. None has a proof, and a refusal or reset would end each, so they have it now:
+lookaround with many repetitions, a grant on a recreated topic, a copy that is withheld for an empty former topic, and a gateway's consumer among adopted records.
+
+## Claims that no fix exists
+
+| Claim | Verdict |
+|---|---|
+| [The end offset after an out-of-range error](bugs/gateway-end-offset-is-log-start.md) | **Refuted for the Java client,** against a mock broker. It holds for clients without KIP-320. |
+| [A write in flight at a silent site](bugs/gateway-planned-switch-duplicates-writes.md) | It holds for the second write, but does not cover the second delivery. |
+| [A restarted site without peers](bugs/gateway-restart-withholds-origins.md), [an undeclared job](bugs/output-without-transactions-is-stranded.md), [a topic policy's cap](bugs/copy-expires-without-delete-acl.md) | Not refuted, by reasoning only |
+| [A slow lookup of the log start](bugs/commit-at-log-start-skips.md) | It is a choice of age over safety, and a leader's failure is enough for the skip. P5 already permits that delay. |
+
+## Known issues without a test
+
+Eleven new rows had no test that is expected to fail, and have one now: a lost tail in a compacted topic, a rehearsal after the loss of the state, a slow lookup of the log start, a caught-up group after a trial, an undeclared job,
+an operator's retention that spreads, a restarted site without peers, and the four that got the label. Three still have none:
+
+| Row | Why |
+|---|---|
+| A topic policy starts to cap a copy | `CopyTrimmerIT` asserts its report. |
+| A consumer without leader epochs runs through a truncation | It passes the records itself, without SiteMirror. |
+| A passed gap that is not appended later | The row is older, and only its exceptions are new. |
