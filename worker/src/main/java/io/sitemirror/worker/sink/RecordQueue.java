@@ -578,6 +578,8 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
             lastCopiedRecord = lateReturn.lastRecord();
             recorder.recordStart(position);
             recorder.recordHistoryId(returnHistoryId);
+            // A second unclean election may have brought the late records back.
+            heldRecords.setChecksNextRecord(true);
             originEnd.restartAt(position.offset());
         }
         lateReturn = null;

@@ -1,6 +1,7 @@
 package io.sitemirror.worker.sink;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sitemirror.worker.testing.Seeds;
@@ -26,6 +27,14 @@ class SurvivorSimulationTest {
     @Test
     void survivorsAppendWhatTheyHavePassedUnanswered() {
         runSeeds(20, SurvivorSimulation::runUnansweredGaps);
+    }
+
+    /** In this seed, a lost tail returns to the origin while a copy appends it late. */
+    @Test
+    void copyRepeatsNoLateRecordThatTheOriginHasAgain() {
+        try (SurvivorSimulation simulation = new SurvivorSimulation(new Random(new Random(500_514).nextLong()))) {
+            assertThatCode(simulation::runUncleanElections).doesNotThrowAnyException();
+        }
     }
 
     private static void runSeeds(int seedCount, Consumer<SurvivorSimulation> episodes) {
