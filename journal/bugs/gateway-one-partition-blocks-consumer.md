@@ -7,7 +7,7 @@ Each partition therefore needs an answer.
 
 | Partition | Symptom | Fix |
 |---|---|---|
-| It has no leader. | No record of the others, because its offset could not be converted | Its position is computed from the commit's leader epoch or the workers' checkpoint, with the stored history. A commit that is no rewind is acknowledged and not stored. |
+| It has no leader. | No record of the others, because its offset could not be converted | Its position is computed from the commit's leader epoch or the workers' checkpoint, with the stored history. An unchanged commit is acknowledged. Any other gets a retriable error. |
 | It is not mirrored. | The same; the workers reported it as undecided for ever. | The workers report the exclusion. Its start is the lowest number that its offset can get, and its commits are handled likewise. |
 | It was deleted. | Each commit timed out, because position 0 counted as a rewind of the connection's earlier commit. | OffsetFetch drops that entry when it answers for a placeholder. |
 | Its local name does not exist, and is denied. | Java consumers threw `TopicAuthorizationException`. | A placeholder ignores the broker's denial. The topic's own check remains. |
@@ -16,4 +16,4 @@ A leaderless partition still blocks if its offset has no leader epoch or is in a
 
 **Test.** `PartitionIsolationTest`, and two cases of `GatewayStartTest`.
 
-**Cost.** An advance in a partition without a leader is repeated if the consumer restarts before the leader returns. The queries have new fields, and workers of the previous release block as before.
+**Cost.** An advance in a partition without a leader cannot be committed until the leader returns. The first fix acknowledged it without storing it, which an independent model's test reported as a false success. The queries have new fields, and workers of the previous release block as before.

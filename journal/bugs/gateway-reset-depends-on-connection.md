@@ -18,3 +18,6 @@ Storing each such reset at all sites, as `PendingResets` does, was not built: a 
 **Test.** `DeletedPositionTest`, and the two `reset` cases of `OffsetFetchHandlerTest`.
 
 **Cost.** One batched lookup of the log start per OffsetFetch of a classic member. KafkaJS's `resetOffsets` to the log end needs a second call if the group's position is deleted.
+
+**A regression of the fix,** found by an independent model's test: after `committed()`, a running member got the log start as the end.
+A member that has already started on its connection and fetches in range is now left alone (`DeletedPositionTest.runningMemberThatLooksAtItsDeletedCommitGetsTheLogEnd`).

@@ -98,9 +98,10 @@ final class CommitCheck {
                                 decision.confirmed()));
     }
 
-    /** Decides about a position without a lookup. Dropping an advance costs repeats, but dropping a rewind would skip its replay. */
+    /** Decides about a position without a lookup. It succeeds unstored only if it is unchanged, or advances an unmirrored topic. */
     static Decision decideUnlocated(PartitionLog log, long position, StartResolver.Start start) {
-        return UnreadableStarts.isUnreadable(log, start.facts()) && position >= start.position()
+        return UnreadableStarts.isUnreadable(log, start.facts())
+                        && (start.facts().getExcluded() ? position >= start.position() : position == start.position())
                 ? DEFERRED
                 : new Decision(Action.RETRY, -1, -1, false, false);
     }

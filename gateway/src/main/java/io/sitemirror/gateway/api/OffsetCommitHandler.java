@@ -191,7 +191,7 @@ final class OffsetCommitHandler {
                 if (local == null
                         && commit.log.getLeaderId() < 0
                         && previous != null
-                        && position >= previous.position()) {
+                        && position == previous.position()) {
                     commit.pendingDecision = completedFuture(CommitCheck.DEFERRED);
                 } else if (position < CommitCheck.LOG_END) {
                     commit.pendingDecision = completedFuture(new Decision(Action.STORE, position, -1, false, true));

@@ -143,8 +143,13 @@ final class OffsetFetchHandler {
                                                 : new KafkaException("Its log changed during the lookup"));
                             }
                         }
-                        logStarts.forEach((log, logStart) -> recordDeletedStart(
-                                log, requireNonNull(starts.get(log)).join(), logStart.join()));
+                        logs.forEach((partition, log) -> {
+                            CompletableFuture<Long> logStart = logStarts.get(log);
+                            if (logStart != null && !isReading(partition, log)) {
+                                recordDeletedStart(
+                                        log, requireNonNull(starts.get(log)).join(), logStart.join());
+                            }
+                        });
                         logs.forEach((partition, log) -> results.put(
                                 partition,
                                 acceptStart(
@@ -170,6 +175,16 @@ final class OffsetFetchHandler {
                 }
             }
             return logStarts;
+        }
+
+        /** A member that has started earlier and fetches in range only looks at its commit, and resets nothing. */
+        private boolean isReading(TopicPartition partition, PartitionLog log) {
+            return positions.findEntry(body.groupId(), partition) != null
+                    && context.site()
+                            .clientPositions()
+                            .isInRange(
+                                    request.header().clientId(),
+                                    log.getPartition().topicPartition());
         }
 
         /** Sarama resets a position below the log start without fetching there. */

@@ -73,6 +73,11 @@ public final class ClientPositions {
         return outOfRangeKeys.contains(new Key(clientId, partition));
     }
 
+    /** Returns whether an open connection fetches the partition, and none is out of range. */
+    public boolean isInRange(String clientId, TopicPartition partition) {
+        return runs.containsKey(new Key(clientId, partition)) && !isOutOfRange(clientId, partition);
+    }
+
     /** Returns whether an open connection's position is out of range. */
     public boolean isOutOfRange(String clientId, TopicPartition partition) {
         return runs.getOrDefault(new Key(clientId, partition), List.of()).stream()

@@ -61,6 +61,17 @@ class DeletedPositionTest extends GroupScenario {
     }
 
     @Test
+    void runningMemberThatLooksAtItsDeletedCommitGetsTheLogEnd() throws Exception {
+        site.storeOriginOffset(2, 0);
+        callSession(session, new HeartbeatRequestData().setGroupId("billing").setMemberId("member"), 3);
+        fetchCommit(ORIGIN_PARTITION);
+        fetchRecords(reader, LOG_START);
+        fetchCommit(ORIGIN_PARTITION);
+
+        assertThat(listLatestOffset()).isEqualTo(LOG_END);
+    }
+
+    @Test
     void observerOfAGroupGetsTheLogEnd() throws Exception {
         site.storeOriginOffset(2, 0);
         fetchCommit(ORIGIN_PARTITION);

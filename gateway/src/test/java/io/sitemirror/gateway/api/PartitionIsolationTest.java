@@ -47,7 +47,7 @@ class PartitionIsolationTest extends GroupScenario {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void onlyARewindInALeaderlessPartitionIsRefused(boolean queries) throws Exception {
+    void onlyAnUnchangedCommitInALeaderlessPartitionSucceeds(boolean queries) throws Exception {
         site.storeOriginOffset(4, 0);
         removeLeader();
         if (queries) {
@@ -56,6 +56,7 @@ class PartitionIsolationTest extends GroupScenario {
 
         assertThat(commitAsMember(ORIGIN_PARTITION, toPosition(4))).isEqualTo(Errors.NONE);
         assertThat(commitAsMember(ORIGIN_PARTITION, toPosition(3))).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+        assertThat(commitAsMember(ORIGIN_PARTITION, toPosition(5))).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
         assertThat(site.getOriginOffset()).isEqualTo(4);
     }
 
