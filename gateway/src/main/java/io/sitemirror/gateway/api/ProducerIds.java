@@ -18,9 +18,6 @@ final class ProducerIds {
     private static final long GENERATION_MASK = (1L << (SLOT_SHIFT - GENERATION_SHIFT)) - 1;
     private static final long NUMBER_MASK = (1L << GENERATION_SHIFT) - 1;
 
-    /** 2^40 divided by the golden ratio, so that the aliases of consecutive numbers are far apart. */
-    private static final long ALIAS_STEP = 0x9E_3779_B97FL;
-
     private ProducerIds() {}
 
     /** A rebuilt or restored cluster repeats the numbers of producers that still run, so each generation shifts them. */
@@ -29,10 +26,7 @@ final class ProducerIds {
         return (slot + 1L) << SLOT_SHIFT | ((allocatedId + new SplittableRandom(seed).nextLong()) & NUMBER_MASK);
     }
 
-    /** {@code aliasIndex} counts the gaps that the producer's sequence has at this site within the generation. */
-    static long toBrokerId(Route route, long clientId, int aliasIndex) {
-        return (clientId & ~NUMBER_MASK)
-                | (route.arrivalGeneration() & GENERATION_MASK) << GENERATION_SHIFT
-                | ((clientId + aliasIndex * ALIAS_STEP) & NUMBER_MASK);
+    static long toBrokerId(Route route, long clientId) {
+        return clientId | (route.arrivalGeneration() & GENERATION_MASK) << GENERATION_SHIFT;
     }
 }

@@ -65,7 +65,6 @@ public final class ActiveSite implements AutoCloseable {
                         memory.getMembers(),
                         memory.getResets(),
                         new ClientPositions(),
-                        new KnownProducers(),
                         startNanos));
     }
 

@@ -17,7 +17,6 @@ public record SiteContext(
         MemberRegistry members,
         PendingResets resets,
         ClientPositions clientPositions,
-        KnownProducers producers,
         long startNanos) {
     /** Returns the time since {@link #startNanos}. */
     public long getAgeMs() {

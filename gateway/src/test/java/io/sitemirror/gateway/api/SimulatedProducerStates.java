@@ -19,9 +19,6 @@ final class SimulatedProducerStates {
     /** The sequence number of each appended batch, in all partitions. */
     final List<Integer> appendedSequences = new ArrayList<>();
 
-    /** The error of the next batch. */
-    Errors nextError = Errors.NONE;
-
     private final Map<Key, List<Integer>> sequencesByProducer = new HashMap<>();
 
     ProduceResponseData appendBatches(ProduceRequestData request) {
@@ -40,16 +37,14 @@ final class SimulatedProducerStates {
     }
 
     private Errors appendBatch(ProduceRequestData.PartitionProduceData partition) {
-        Errors error = nextError;
-        nextError = Errors.NONE;
         RecordBatch batch;
         try {
             batch = partition.records() instanceof MemoryRecords records ? records.firstBatch() : null;
         } catch (RuntimeException corrupt) {
             return Errors.CORRUPT_MESSAGE;
         }
-        if (error != Errors.NONE || batch == null) {
-            return error;
+        if (batch == null) {
+            return Errors.NONE;
         }
         List<Integer> sequences = sequencesByProducer.computeIfAbsent(
                 new Key(batch.producerId(), partition.index()), unused -> new ArrayList<>());

@@ -15,7 +15,6 @@ import io.sitemirror.gateway.monitoring.Monitor;
 import io.sitemirror.gateway.numbering.Namespace;
 import io.sitemirror.gateway.numbering.VirtualNodes;
 import io.sitemirror.gateway.site.ClientPositions;
-import io.sitemirror.gateway.site.KnownProducers;
 import io.sitemirror.gateway.site.MemberRegistry;
 import io.sitemirror.gateway.site.PartitionDirectory;
 import io.sitemirror.gateway.site.PendingResets;
@@ -153,7 +152,6 @@ final class SimulatedSite implements BrokerChannel, Workers, LogAccess {
     boolean mayCommit = true;
     GroupStartQuery lastQuery;
 
-    private KnownProducers producers = new KnownProducers();
     private final Namespace namespace = new Namespace(ROUTE.slots(), "east");
     private final PartitionDirectory partitions = new PartitionDirectory(
             namespace, (partition, leaderEpoch) -> getLog(partition.topic()), () -> completedFuture(null));
@@ -164,11 +162,6 @@ final class SimulatedSite implements BrokerChannel, Workers, LogAccess {
 
     void refreshMetadata() {
         partitions.applyMetadata(describeTopics(new MetadataRequestData().setTopics(null)));
-    }
-
-    /** Gives later sessions a gateway that has seen no producer. */
-    void restartGateway() {
-        producers = new KnownProducers();
     }
 
     /** Gives later sessions the resets of a gateway that has just started. */
@@ -212,7 +205,6 @@ final class SimulatedSite implements BrokerChannel, Workers, LogAccess {
                 members,
                 resets,
                 clientPositions,
-                producers,
                 System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(ageMs));
         AdvertisedNodes nodes = new AdvertisedNodes(new VirtualNodes(new HostPort("gateway", 9_000), 10));
         return new ClientSession(

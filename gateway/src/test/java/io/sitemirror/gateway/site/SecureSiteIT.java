@@ -340,7 +340,6 @@ class SecureSiteIT {
                         },
                         System::currentTimeMillis),
                 new ClientPositions(),
-                new KnownProducers(),
                 System.nanoTime());
         consumerPort = FreePorts.findRange(2 * LISTENER_PORT_COUNT);
         listeners = new Listeners(
