@@ -43,8 +43,8 @@ The argument above holds for an election that may have been unclean. Most cannot
 in-sync replicas. The partition has no leader before either, and that period has an epoch of its own. If the very next epoch had a leader, the election was therefore clean, and no sample is needed.
 The log shows that if the epoch is the current one or has records. Kafka forgets an empty epoch, so a sample of it stands in.
 
-With several replicas, that proof replaces the samples: an unproven commit stays in its epoch, which closes the skip of [a tail between two samples](unseen-lost-tail.md#unavoidable) there. `ReplicatedElectionTest` has both.
-With one replica every election follows a period without a leader, so the samples still decide, and both remainders stay. Dropping them would stop Sarama's positions for five minutes after each restart of such a broker.
+With several replicas, that proof replaces the samples: an unproven commit stays in its epoch, which closes the skip of [a tail between two samples](unseen-lost-tail.md#a-tail-between-two-samples) there. `ReplicatedElectionTest` has both.
+With one replica every election follows a period without a leader, so nothing is proven. The samples decided there at first; dropping them stops Sarama's positions for five minutes after each restart of such a broker.
 
 A commit in the cached epoch was taken as consistent for up to 5 s after an election. The new epoch's [history ID](../history-ids.md) now makes the worker refresh its metadata first. Looking up the epoch's end for every commit would close the
 remaining interval, and was rejected on paper: it would suspend 50,000 conversions per second. The position shard can close it by converting a commit again when its partition is invalidated.

@@ -44,7 +44,13 @@ Waiting there would stop every clamped position after a clean election. `lostRec
 
 **Cost.** A backlog that spans an election needs a verdict per partition and worker, at up to 2,000 per second and origin. A group without an offset that starts before the verdict reads the copy from its start.
 
-## Unavoidable
+## A tail between two samples
 
 A tail that was written after the last sample and replaced before the commit leaves the same log, samples and commit as a client that keeps its first leader epoch.
-`OpenTranslationBugTest` has the expected failure.
+With one replica, workers believed the commit if their samples showed no loss, and the position passed the replacement. This entry called that unavoidable, but it was a choice.
+
+**Fix.** Only a provably clean election makes an epoch stale at once. `sampled_until_end` is no longer sent; a worker of 0.3.0 that misses it repeats records.
+
+**Cost.** After each restart of a partition's only replica, the position of a client such as Sarama stays at that restart for five minutes, and a move is `inexact`.
+
+**Test.** `ReplicatedElectionTest.commitInATailThatWasWrittenAndReplacedBetweenTwoSamplesPassesNoReplacement`.

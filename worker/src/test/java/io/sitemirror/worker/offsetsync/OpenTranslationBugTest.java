@@ -20,25 +20,6 @@ class OpenTranslationBugTest extends SyncScenario {
         expectOffset("stale-epoch-after-restart", offset, 180, 100);
     }
 
-    @Test
-    void commitInATailThatWasWrittenAndReplacedBetweenTwoSamplesPassesNoReplacement() {
-        sink.epochMonitor.start(site.catalog);
-        site.advanceSeconds(6);
-        produceRecords(150);
-        origin.truncate(100);
-        produceRecords(100);
-        sink.requestUpdate();
-        long timestampMs = site.scheduler.getCurrentTimeMillis();
-        for (int count = 0; count < 5; count++) {
-            sink.translator.convertCommit(ORIGIN, 150, 0, timestampMs);
-            site.advanceSeconds(1);
-        }
-
-        ConvertedCommit commit = sink.translator.convertCommit(ORIGIN, 150, 0, timestampMs);
-
-        expectOffset("unseen-lost-tail", translateCommit(ORIGIN, commit).offset(), 100, 150);
-    }
-
     private static void expectOffset(String slug, long offset, long expectedOffset, long wrongOffset) {
         KnownBug.expectFailure(
                 slug,

@@ -58,7 +58,7 @@ class ReplicatedElectionTest extends SyncScenario {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"CLEAN_ONLY", "MAY_BE_UNCLEAN"})
+    @EnumSource
     void commitInATailThatWasWrittenAndReplacedBetweenTwoSamplesPassesNoReplacement(ElectionPolicy policy) {
         origin.setElectionPolicy(policy);
         produceRecords(100);

@@ -5,6 +5,7 @@ import static io.sitemirror.worker.offsetsync.SimulatedSyncSite.ORIGIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.kafka.LeaderEpochs.ElectionPolicy;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.proto.EndedEpoch;
 import java.util.List;
@@ -26,7 +27,17 @@ class StaleLeaderEpochTest extends SyncScenario {
     }
 
     @Test
+    void restartOfTheOnlyReplicaKeepsTheEpoch() {
+        appendOriginRecords(100);
+        origin.electLeader();
+        appendOriginRecords(100);
+
+        assertThat(convertAtSink(180)).isEqualTo(new ConvertedCommit(createPosition(180), false, null));
+    }
+
+    @Test
     void staleEpochAtTheOriginTranslatesExactly() {
+        origin.setElectionPolicy(ElectionPolicy.CLEAN_ONLY);
         appendOriginRecords(100);
         origin.electLeader();
         appendOriginRecords(100);
@@ -58,6 +69,7 @@ class StaleLeaderEpochTest extends SyncScenario {
 
     @Test
     void staleEpochInACopyTranslatesExactly() {
+        copy.setElectionPolicy(ElectionPolicy.CLEAN_ONLY);
         copy.electLeader();
         copyRecords(110, 200);
 
@@ -66,6 +78,7 @@ class StaleLeaderEpochTest extends SyncScenario {
 
     @Test
     void staleEpochTranslatesExactlyAtAWorkerThatStartedJustBeforeTheElection() {
+        origin.setElectionPolicy(ElectionPolicy.CLEAN_ONLY);
         appendOriginRecords(100);
         sink = site.startWorker();
         sink.epochMonitor.start(site.catalog);
@@ -115,12 +128,20 @@ class StaleLeaderEpochTest extends SyncScenario {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void newWorkerJudgesAnEpochByThePeersSamples(boolean truncated) {
+        origin.setElectionPolicy(ElectionPolicy.CLEAN_ONLY);
         appendOriginRecords(150);
         site.advanceSeconds(6);
         if (truncated) {
+            // The epoch without a leader.
+            origin.electLeader();
             origin.truncate(100);
         } else {
+            // Only a sample shows that the empty epoch had a leader.
             origin.electLeader();
+            sink.requestUpdate();
+            site.advanceSeconds(1);
+            origin.electLeader();
+            origin.removeLeaderEpoch(1);
         }
         appendOriginRecords(100);
         sink.requestUpdate();

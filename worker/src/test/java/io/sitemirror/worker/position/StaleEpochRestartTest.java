@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.worker.kafka.LeaderEpochs;
 import io.sitemirror.worker.kafka.group.GroupRecord;
+import io.sitemirror.worker.testing.SimulatedLog;
 import java.time.Duration;
 import java.util.Optional;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -26,7 +27,7 @@ class StaleEpochRestartTest {
         CopyingSite site = mesh.getSite(siteName);
         mesh.getSite("north").addPartition(PARTITION.topic());
         mesh.advanceSeconds(15);
-        site.findLog(PARTITION).log.electLeader();
+        electWithEmptyEpoch(site);
         mesh.advanceSeconds(15);
         commitAndAssertTranslation(site);
 
@@ -49,7 +50,7 @@ class StaleEpochRestartTest {
             site.workers.get(0).process.pause();
         }
         mesh.advanceSeconds(15);
-        site.findLog(PARTITION).log.electLeader();
+        electWithEmptyEpoch(site);
         mesh.advanceSeconds(10);
         site.restoreWorkers();
         mesh.advanceSeconds(5);
@@ -62,6 +63,7 @@ class StaleEpochRestartTest {
     @Test
     void commitThatPrecedesTheWorkersMetadataUpdateIsExact() {
         CopyingSite site = mesh.getSite("north");
+        site.electionPolicy = LeaderEpochs.ElectionPolicy.CLEAN_ONLY;
         site.addPartition(PARTITION.topic());
         mesh.advanceSeconds(16);
         commitAndAssertTranslation(site);
@@ -119,6 +121,19 @@ class StaleEpochRestartTest {
         assertThat(copy.toIndex(
                         harbor.coordinator.fetchOffset(GROUP, copy.partition).offset()))
                 .isEqualTo(sharedEndIndex);
+    }
+
+    /** The log forgets the epoch between two clean elections, so only a worker's sample shows that it had a leader. */
+    private void electWithEmptyEpoch(CopyingSite site) {
+        SimulatedLog log = site.findLog(PARTITION).log;
+        log.setElectionPolicy(LeaderEpochs.ElectionPolicy.CLEAN_ONLY);
+        mesh.getSite("north").producedTopics.clear();
+        mesh.advanceSeconds(2);
+        log.electLeader();
+        mesh.advanceSeconds(11);
+        log.electLeader();
+        log.removeLeaderEpoch(1);
+        mesh.getSite("north").producedTopics.add(PARTITION.topic());
     }
 
     private void commitAndAssertTranslation(CopyingSite site) {

@@ -94,15 +94,9 @@ public final class CommitEpochCheck {
         }
         Verdict verdict = timestampMs - TRUNCATION_NOTICE_MS >= observation.endedByMs()
                 ? Verdict.STALE
-                : judgeElection(
-                        leaderEpoch,
-                        epochEnd.offset(),
-                        observation.sampledUntilEnd() && reachedOffset <= epochEnd.offset());
+                : judgeElection(leaderEpoch, epochEnd.offset());
         if (verdict == Verdict.STALE) {
-            // Producers choose record timestamps, so they can only contradict samples.
-            boolean sampled = timestampMs - TRUNCATION_NOTICE_MS < observation.endedByMs()
-                    && log.findElectionPolicy() == LeaderEpochs.ElectionPolicy.SINGLE_REPLICA;
-            verdict = judgeByLogEnd(offset, sampled ? findTimestampEnd(timestampMs) : Long.MAX_VALUE);
+            verdict = judgeByLogEnd(offset);
         }
         if (verdict == Verdict.STALE) {
             putBounded(staleCommits, leaderEpoch, new StaleCommit(offset, timestampMs));
@@ -162,7 +156,7 @@ public final class CommitEpochCheck {
                 // The broker answers for an epoch before the log's first one as if it had ended at the log start.
                 Verdict verdict = previousEnd.offset() <= log.getStartOffset()
                         ? Verdict.LOST_TAIL
-                        : judgeElection(previousEnd.leaderEpoch(), previousEnd.offset(), false);
+                        : judgeElection(previousEnd.leaderEpoch(), previousEnd.offset());
                 if (verdict != Verdict.STALE) {
                     return verdict == Verdict.PENDING ? LocalLog.PENDING : previousEnd.offset();
                 }
@@ -172,11 +166,8 @@ public final class CommitEpochCheck {
         return offset;
     }
 
-    /**
-     * Returns {@code STALE} if {@code leaderEpoch} has lost no record at {@code endOffset}. With one replica, that cannot be
-     * proven, and {@code samplesAgree} decides.
-     */
-    private Verdict judgeElection(int leaderEpoch, long endOffset, boolean samplesAgree) {
+    /** Returns {@code STALE} if {@code leaderEpoch} has provably lost no record at {@code endOffset}. */
+    private Verdict judgeElection(int leaderEpoch, long endOffset) {
         LeaderEpochs.ElectionPolicy policy = log.findElectionPolicy();
         if (policy == null) {
             schedulePolicyPoll();
@@ -184,8 +175,7 @@ public final class CommitEpochCheck {
         }
         return switch (policy) {
             case CLEAN_ONLY -> judgeSuccessor(leaderEpoch + 1, endOffset);
-            case SINGLE_REPLICA -> samplesAgree ? Verdict.STALE : Verdict.LOST_TAIL;
-            case MAY_BE_UNCLEAN -> Verdict.LOST_TAIL;
+            case SINGLE_REPLICA, MAY_BE_UNCLEAN -> Verdict.LOST_TAIL;
         };
     }
 
@@ -218,12 +208,12 @@ public final class CommitEpochCheck {
         }
     }
 
-    private Verdict judgeByLogEnd(long offset, long endOffsetAtCommit) {
+    private Verdict judgeByLogEnd(long offset) {
         long clampedOffset = log.clampToEnd(offset);
-        if (clampedOffset == LocalLog.PENDING || endOffsetAtCommit == LocalLog.PENDING) {
+        if (clampedOffset == LocalLog.PENDING) {
             return Verdict.PENDING;
         }
-        return clampedOffset == offset && endOffsetAtCommit >= offset ? Verdict.STALE : Verdict.LOST_TAIL;
+        return clampedOffset == offset ? Verdict.STALE : Verdict.LOST_TAIL;
     }
 
     private long findTimestampEnd(long timestampMs) {

@@ -38,22 +38,18 @@ public final class EpochMonitor {
 
     private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(5);
 
-    /** Covers the restart of a partition's only broker, during which no lookup succeeds. */
+    /** After this time without a sample, the next one confirms the topic ID again. */
     private static final long MAX_SAMPLE_AGE_NANOS = Duration.ofMinutes(1).toNanos();
 
     /**
      * What this worker knows about a past leader epoch.
      *
      * @param reachedOffset the highest sampled log end
-     * @param sampledUntilEnd whether sampling was uninterrupted when the epoch ended
      * @param endedByMs when this worker first saw a later epoch
      */
-    record Observation(long reachedOffset, boolean sampledUntilEnd, long endedByMs) {
+    record Observation(long reachedOffset, long endedByMs) {
         Observation merge(Observation other) {
-            return new Observation(
-                    Math.max(reachedOffset, other.reachedOffset),
-                    sampledUntilEnd || other.sampledUntilEnd,
-                    Math.min(endedByMs, other.endedByMs));
+            return new Observation(Math.max(reachedOffset, other.reachedOffset), Math.min(endedByMs, other.endedByMs));
         }
     }
 
@@ -97,17 +93,14 @@ public final class EpochMonitor {
             if (history != null) {
                 history.mergeObservation(
                         ended.getLeaderEpoch(),
-                        new Observation(
-                                ended.getReachedOffset(),
-                                ended.getSampledUntilEnd(),
-                                scheduler.getCurrentTimeMillis() - ended.getAgeMs()));
+                        new Observation(ended.getReachedOffset(), scheduler.getCurrentTimeMillis() - ended.getAgeMs()));
             }
         }
     }
 
     Observation getObservation(TopicIdPartition partition, int leaderEpoch) {
         PartitionHistory history = histories.get(partition);
-        return history == null ? new Observation(0, false, Long.MAX_VALUE) : history.getObservation(leaderEpoch);
+        return history == null ? new Observation(0, Long.MAX_VALUE) : history.getObservation(leaderEpoch);
     }
 
     private void applyCatalog(TopicCatalog catalog) {
@@ -155,7 +148,7 @@ public final class EpochMonitor {
         final long firstSeenMs;
         long reachedOffset;
         long sampleNanos;
-        /** Whether the last sample is recent. It keeps its value once the epoch has ended. */
+        /** Whether the last sample is recent. */
         boolean recent;
 
         EpochSamples(long firstSeenMs) {
@@ -180,9 +173,8 @@ public final class EpochMonitor {
             EpochSamples samples = epochs.get(leaderEpoch);
             Map.Entry<Integer, EpochSamples> next = epochs.higherEntry(leaderEpoch);
             long endedByMs = next == null ? Long.MAX_VALUE : next.getValue().firstSeenMs;
-            Observation own = samples == null
-                    ? new Observation(0, false, endedByMs)
-                    : new Observation(samples.reachedOffset, samples.recent, endedByMs);
+            Observation own =
+                    samples == null ? new Observation(0, endedByMs) : new Observation(samples.reachedOffset, endedByMs);
             return own.merge(peerObservations.getOrDefault(leaderEpoch, own));
         }
 
@@ -206,7 +198,6 @@ public final class EpochMonitor {
                             .setPartition(partition.partition())
                             .setLeaderEpoch(leaderEpoch)
                             .setReachedOffset(observation.reachedOffset())
-                            .setSampledUntilEnd(observation.sampledUntilEnd())
                             .setAgeMs(nowMs - observation.endedByMs())
                             .build());
                 }

@@ -8,8 +8,6 @@
  *
  * <ul>
  *   <li>The partition has several replicas and no unclean elections, and the next epoch had a leader.
- *   <li>The partition has one replica, the epoch was sampled until its end, and no record below the offset is later
- *       than the commit.
  *   <li>The commit is 5 minutes later than the first sight of a later epoch. A consumer notices a truncation within the
  *       default {@code max.poll.interval.ms}.
  *   <li>The group's previous commit was judged so.
