@@ -12,3 +12,15 @@ because its first commit or the sites' reports end that state.
 **Cost.** None.
 
 **Tests.** `UnusualGroupsTest.deletedGroupIsNewAlthoughKafkaKeepsItsEmptyRecord`, `DeclaredSubscriptionTest.acceptedStateHidesNoOtherRefusal`.
+
+## After a deletion with Kafka's tools
+
+**Found by** an independent model's test of that fix.
+
+**Symptom.** At the site of the deletion, the gate with `topics=` answered 503 without end, also with `accept=no_position`.
+
+**Cause.** That site refuses seeds, but the refused command still marked the positions as pending. The gate waited for their plans, found no offset, and sent the command again.
+
+**Fix.** A refused command changes nothing, so its own response shows `no position`. **Cost.** None.
+
+**Test.** `DeclaredSubscriptionTest.startGateNeedsADecisionWhereKafkasToolsHaveDeletedTheGroup`.

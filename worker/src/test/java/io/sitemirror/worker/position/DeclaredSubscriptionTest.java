@@ -101,6 +101,20 @@ class DeclaredSubscriptionTest extends CommitScenario {
         assertPositions(-1, -1, -1);
     }
 
+    @Test
+    void startGateNeedsADecisionWhereKafkasToolsHaveDeletedTheGroup() throws Exception {
+        runConsumer(east, ORIGIN, 200);
+        deleteGroup(east);
+        mesh.advanceSeconds(5);
+
+        FailoverReport report = checkGate(GROUP, "orders");
+
+        assertThat(report.groups().get(0).listStates()).contains(State.NO_POSITION);
+        assertThat(report.needsDecision(Set.of())).isTrue();
+        assertThat(report.listReadinessFailures(Set.of(State.NO_POSITION))).isEmpty();
+        assertPositions(200, -1, 200);
+    }
+
     /** The consumer has assigned all three origins, and has committed only North's. */
     @Test
     void idleOriginsOfAnAssignGroupHaveOffsetsBeforeTheAnswer() throws Exception {

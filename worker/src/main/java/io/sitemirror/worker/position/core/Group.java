@@ -180,7 +180,7 @@ public class Group {
     }
 
     /** A suspended group can still start at a site that has kept its offsets, and would skip a partition without one. */
-    final boolean acceptsNewOffsets(long timeMs) {
+    public final boolean acceptsNewOffsets(long timeMs) {
         return !isSuspended(timeMs) || (offsetCount > 0 && !local.hasRemovals);
     }
 

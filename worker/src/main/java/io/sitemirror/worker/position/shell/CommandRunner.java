@@ -184,8 +184,10 @@ final class CommandRunner {
         List<Seed> seeds = partitions.stream()
                 .map(partition -> new Seed(partition, Seed.Reason.SUBSCRIBED, false))
                 .toList();
-        if (!seeds.isEmpty() && table.admitsPosition(group, seeds.size() - 1)) {
-            table.applyEvent(group, new GroupEvent.SeedCommand(seeds, table.clock.getCurrentTimeMillis()));
+        long timeMs = table.clock.getCurrentTimeMillis();
+        // A refused command must leave no position pending, or its sender would wait for it and send it again.
+        if (!seeds.isEmpty() && group.acceptsNewOffsets(timeMs) && table.admitsPosition(group, seeds.size() - 1)) {
+            table.applyEvent(group, new GroupEvent.SeedCommand(seeds, timeMs));
             group.listTracked().stream()
                     .filter(position -> position.getCommittedOffset() < 0)
                     .forEach(this::planAgain);
