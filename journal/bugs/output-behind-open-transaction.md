@@ -19,4 +19,6 @@ and reports it as `heldMs` beside the lag. Their sum decides `output stranded`, 
 **Cost.** Workers do not know a job's output topics, so any open transaction of a site delays a planned move of its transactional jobs, and extends their rewind. After a takeover, the lag includes the hold until the copies have caught up.
 A heartbeat has a new field; an origin of release 0.3.0 reports no holds.
 
-**Tests.** `HeldRecordsTest`, `TakeoverStatusTest.recordsBehindAnOpenTransactionStayMissingAfterATakeover`.
+An independent model's test found that this wait advised only to watch the lag, which was already 0. Its message now names open transactions, and the state to accept. The wait stays: Kafka links no producer to a group's output topics.
+
+**Tests.** `HeldRecordsTest`, `LateOutputDeclarationTest.waitForOutputNamesOpenTransactionsAsACause`, `TakeoverStatusTest.recordsBehindAnOpenTransactionStayMissingAfterATakeover`.

@@ -23,7 +23,7 @@ public record Verdict(List<Finding> findings) {
                 State.COPY_BEHIND, "The target does not have %s. Wait, and check the flow with 'sitemirror status'."),
         OUTPUT_IN_TRANSIT(
                 State.COPY_BEHIND,
-                "The target may lack what it has written at %s. Wait until 'sitemirror status' shows no lag from there."),
+                "The target may lack what it has written at %s. Wait until 'sitemirror status' shows no lag from there. An open transaction in any mirrored topic of that site (origin_transactions_open) also holds the move, even without lag: end it, or accept output_stranded if it is in none of the job's output topics."),
         CHECKPOINT_PENDING(State.CHECKPOINT_PENDING, "Its last commits are not yet known to be translated. Wait."),
         NOT_DESCRIBED(
                 State.CHECKPOINT_PENDING,
