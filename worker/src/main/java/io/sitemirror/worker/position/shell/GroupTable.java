@@ -166,6 +166,9 @@ final class GroupTable implements GroupListener {
                 group,
                 new GroupEvent.SettingsChanged(
                         createSettings(group.getName(), group.isShareGroup() || group.rehearsal)));
+        if (group.writesOutput) {
+            group.listTracked().forEach(PipelineTracker::sampleCurrentCheckpoint);
+        }
     }
 
     TrackedGroup getOrCreateGroup(String name) {

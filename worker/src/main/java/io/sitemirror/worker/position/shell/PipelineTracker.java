@@ -25,6 +25,15 @@ final class PipelineTracker {
         }
     }
 
+    /** Stores that the current checkpoint has arrived by now, if it has no sample, as before a declaration of {@code writes-output}. */
+    static void sampleCurrentCheckpoint(TrackedPosition tracked) {
+        Checkpoint current = findCurrentTransaction(tracked);
+        if (current != null) {
+            recordArrival(tracked, current, /* advance= */ true);
+            tracked.group.owner.blocksToStore.add(tracked.group.assignBlock(tracked));
+        }
+    }
+
     /** Returns the furthest current checkpoint if another site has committed it after output, otherwise null. */
     static @Nullable Checkpoint findCurrentTransaction(TrackedPosition tracked) {
         return findCurrentTransaction(tracked, tracked.readPosition());
