@@ -32,6 +32,8 @@ Any change in the number of broker requests changes the scenarios of the positio
 | `ClientSessionTest`, metadata; `FetchCursorTest`; the gateway's `SimulatedSite` | Stricter: all seven slots, random response limits, and denied offset fetches. |
 | `MissingCopyStatusTest` | Equal. Its owner now has a checkpoint status, because none means an unknown age. |
 
+The new episodes of `SurvivorSimulation` ran 20 seeds, and were known to fail 8 of 1,500. Three of those, among them a skip and an unreported miss, are now [expected failures](bugs/passed-gap-is-not-appended.md).
+
 ## Promises that say less
 
 | Subject | Change | Verdict |
@@ -59,11 +61,10 @@ lookaround with many repetitions, a grant on a recreated topic, a copy that is w
 
 ## Known issues without a test
 
-Eleven new rows had no test that is expected to fail, and have one now: a lost tail in a compacted topic, a rehearsal after the loss of the state, a slow lookup of the log start, a caught-up group after a trial, an undeclared job,
-an operator's retention that spreads, a restarted site without peers, and the four that got the label. Three still have none:
+Twelve new or rewritten rows had no test that is expected to fail, and have one now: a lost tail in a compacted topic, a rehearsal after the loss of the state, a slow lookup of the log start, a caught-up group after a trial, an undeclared job,
+an operator's retention that spreads, a restarted site without peers, a passed gap with a route, and the four that got the label. Two still have none:
 
 | Row | Why |
 |---|---|
 | A topic policy starts to cap a copy | `CopyTrimmerIT` asserts its report. |
 | A consumer without leader epochs runs through a truncation | It passes the records itself, without SiteMirror. |
-| A passed gap that is not appended later | The row is older, and only its exceptions are new. |

@@ -1,5 +1,6 @@
 package io.sitemirror.worker.sink;
 
+import static io.sitemirror.testing.KnownBug.expectFailure;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -170,6 +171,7 @@ class LateCopyTest {
 
         assertThat(partition.getCopiedNumbers(sites.harbor)).doesNotContain(LOST_END - 1);
         assertThat(sites.harbor.getProblemKinds()).contains(Incident.RECORDS_ONLY_AT_PEER);
+        expectFailure("passed-gap-is-not-appended", "[harbor]", this::assertCopiesComplete);
     }
 
     @Test
