@@ -6,9 +6,14 @@ Fixed. **Found by** an independent test of clients under faults.
 
 **Cause.** The rebuilt cluster allocated producer IDs from 0 again, while the producers with those IDs had survived through the gateway. The broker took one producer's batches for retries of another's.
 
-**Fix.** The gateway shifts each allocated ID by a pseudorandom 40-bit number of the route's generation. IDs of one generation stay distinct. Two generations that allocate a million IDs each overlap with a probability of 2 in a million.
-A field for the generation was rejected: it would leave 32 bits for the ID, and two routes would share its values.
+**Fix.** The gateway gives each producer 47 random bits instead of the allocated number. The broker still authorizes the request.
 
-**Test.** `ProduceHandlerTest.rebuiltSiteDoesNotRepeatAProducerId`.
+| Rejected | Why |
+|---|---|
+| A field for the generation | It would leave 32 bits for the ID, and two routes would share its values. |
+| Shifting the allocated IDs by a number per generation | Built. An independent model's test lost 10 of 100 writes after a rebuild of the active site, which starts no generation at running gateways. |
+| The cluster's or a topic's ID as the seed | A restore keeps both. |
 
-**Cost.** None. Existing IDs reach the brokers unchanged. A cluster that is rebuilt while it stays the active site needs a `switch` to it before its producers start.
+**Test.** `ProduceHandlerTest.rebuiltSiteDoesNotRepeatAProducerId`. `ClientSessionTest` no longer expects the site's slot in the ID.
+
+**Cost.** Existing IDs reach the brokers unchanged. Among 100,000 producers that one partition remembers, two share an ID with a probability of 4 in 100,000.

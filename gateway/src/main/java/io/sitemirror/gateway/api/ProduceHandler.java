@@ -31,8 +31,7 @@ final class ProduceHandler {
     CompletableFuture<InitProducerIdResponseData> initProducerId(Request request, InitProducerIdRequestData body) {
         return context.<InitProducerIdResponseData>forwardRequest(request, body)
                 .thenApply(response -> response.errorCode() == Errors.NONE.code()
-                        ? response.setProducerId(ProducerIds.toClientId(
-                                context.route(), context.getNamespace().getLocalSlot(), response.producerId()))
+                        ? response.setProducerId(ProducerIds.createClientId())
                         : response);
     }
 

@@ -209,13 +209,11 @@ class ClientSessionTest {
     }
 
     @Test
-    void producerIdNamesItsSiteAndTheArrivalGeneration() throws Exception {
+    void producerIdIsAboveTheBrokersAndGetsTheArrivalGeneration() throws Exception {
         InitProducerIdResponseData id =
                 callSession(producerSession, new InitProducerIdRequestData().setTransactionalId(null), 4);
-        assertThat(id.producerId() >> 40).isEqualTo(2L << 16);
-        assertThat(id.producerId())
-                .isEqualTo(ProducerIds.toClientId(SimulatedSite.ROUTE, 1, 9))
-                .isNotEqualTo(ProducerIds.toClientId(SimulatedSite.ROUTE, 1, 10));
+        assertThat(id.producerId() >> 56).isPositive();
+        assertThat(id.producerId() >> 40 & 0xFFFF).isZero();
         callSession(producerSession, SampleRequests.createProduce("orders", 2L << 56 | 9), 9);
         ProduceRequestData local = (ProduceRequestData) site.requests.get(site.requests.size() - 1);
         RecordBatch batch = ((MemoryRecords) local.topicData()

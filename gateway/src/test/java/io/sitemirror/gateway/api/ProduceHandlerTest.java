@@ -33,7 +33,7 @@ class ProduceHandlerTest {
     @Test
     void rebuiltSiteDoesNotRepeatAProducerId() throws Exception {
         long survivorId = initProducerId();
-        session = openSession(new Route(ROUTE.name(), 6, "east", ROUTE.slots(), 1, 6));
+        session = openSession(ROUTE);
 
         assertThat(initProducerId()).isNotEqualTo(survivorId);
     }
