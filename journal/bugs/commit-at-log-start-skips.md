@@ -27,8 +27,8 @@ If that start is above the previous verified commit and not above this one, the 
 - An application that deletes the records below its commit before that lookup, within about 0.2 s or while no worker runs its shard, leaves the same log as an overtaken one.
   The other sites now stay before those records, and a move is `diverged`. Kafka Streams does that only in repartition topics, which the manual excludes from mirroring.
 
-**What remains.** A lookup that takes over 0.4 s uses the last known log start, so that a broker without an answer delays no checkpoint.
-A failure of the partition's leader after the deletion is enough for the skip: `RaisedStartTest.overtakenMemberHasItsGapWhileTheLogStartIsUnknown` is expected to fail. Waiting for the lookup was not tried.
+**No timeout.** The first fix used the last known log start after 0.4 s. An independent model's review showed that a failure of the partition's leader then still skipped (`RaisedStartTest.overtakenMemberHasItsGapWhileTheLogStartIsUnknown`).
+A commit now waits for the lookup, so it is exported only after that partition's failover, as P5 permits.
 
 **Tests.** `RaisedStartTest.restartThatCommitsTheLogStartWithALeaderEpochHasItsGap` and `deletionOfYoungRecordsDirectlyBeforeACommitIsAGap`.
 Two tests required the skip for a deletion that ends at a commit, and now require the gap. The two tests of an application that purges after each commit now wait in between, and their former cases are [expected to fail](read-records-become-gap.md).

@@ -216,7 +216,7 @@ public interface OffsetTranslator {
     }
 
     /**
-     * Returns the log start at {@code nanoTime} or later, or the last known one if the leader is slow. After -1, the
+     * Returns the log start at {@code nanoTime} or later. After -1, the
      * change listener is called.
      */
     default long findLogStartSince(TopicPartition partition, long nanoTime) {

@@ -253,10 +253,8 @@ class RaisedStartTest {
 
         commitAndWait(site, 40);
 
-        KnownBug.expectFailure(
-                "commit-at-log-start-skips",
-                "but was: 40",
-                () -> assertThat(fetchIndex("east")).isEqualTo(20));
+        mesh.simulation.advanceTime(Duration.ofSeconds(15));
+        assertThat(fetchIndex("east")).isEqualTo(20);
     }
 
     /** A consumer that was reset to the log start can commit exactly that offset. */

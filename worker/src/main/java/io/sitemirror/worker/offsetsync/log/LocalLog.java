@@ -112,10 +112,9 @@ public final class LocalLog {
                 : findRecentStartOffset();
     }
 
-    /** Returns the log start at {@code nanoTime} or later, {@link #PENDING}, or the last known one after a timeout. */
+    /** Returns the log start at {@code nanoTime} or later, or {@link #PENDING}. An older one would hide a deletion. */
     public long findStartSince(long nanoTime) {
-        if (finishedStartLookupNanos - nanoTime >= 0
-                || reader.getNanoTime() - nanoTime >= START_REFRESH_TIMEOUT_NANOS) {
+        if (finishedStartLookupNanos - nanoTime >= 0) {
             return startOffset;
         }
         refreshStartOffset();
