@@ -2,6 +2,7 @@ package io.sitemirror.worker.position;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sitemirror.testing.KnownBug;
 import io.sitemirror.worker.kafka.group.CoordinatorRecords;
 import io.sitemirror.worker.kafka.group.GroupRecord;
 import io.sitemirror.worker.position.query.FailoverReport;
@@ -148,6 +149,24 @@ class DeclaredSubscriptionTest extends CommitScenario {
                 .isEmpty();
         assertThat(east.coordinator.fetchOffset(GROUP, new TopicPartition("harbor.audit", 0)))
                 .isNotNull();
+    }
+
+    @Test
+    void startGateSeedsNoTopicThatTheGroupDoesNotRead() throws Exception {
+        List.of(north, east).forEach(site -> SeedingTest.addCopies(site, "audit"));
+        mesh.advanceSeconds(330);
+        runMembers(List.of("orders", "east.orders", "harbor.orders"));
+        TopicPartition unread = new TopicPartition("harbor.audit", 0);
+        assertThat(east.coordinator.fetchOffset(READER, unread)).isNull();
+
+        checkGate(READER, ".*");
+
+        KnownBug.expectFailure(
+                "gate-seeds-requested-topics",
+                "offset in an unread topic",
+                () -> assertThat(east.coordinator.fetchOffset(READER, unread))
+                        .as("offset in an unread topic")
+                        .isNull());
     }
 
     @Test
