@@ -1,6 +1,7 @@
 package io.sitemirror.worker.cli;
 
 import static io.sitemirror.worker.status.Formats.formatAge;
+import static io.sitemirror.worker.status.Formats.formatCheckpointAge;
 import static io.sitemirror.worker.status.Formats.formatCount;
 import static io.sitemirror.worker.status.Formats.formatDuration;
 import static io.sitemirror.worker.status.Formats.formatTimeBefore;
@@ -184,7 +185,8 @@ final class StatusCommand implements Callable<Integer> {
                 checkpoint -> new Object[] {
                     checkpoint.source(),
                     formatCount(checkpoint.groupCount()),
-                    formatAge(checkpoint.ageMs()) + (checkpoint.initialImportComplete() ? "" : " (not imported yet)"),
+                    formatCheckpointAge(checkpoint.ageMs(), status.problemCounts())
+                            + (checkpoint.initialImportComplete() ? "" : " (not imported yet)"),
                     formatCount(checkpoint.clampedPositionCount()),
                     checkpoint.conflictCount()
                 }));

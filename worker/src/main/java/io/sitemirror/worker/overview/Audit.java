@@ -12,6 +12,7 @@ import io.sitemirror.worker.position.query.GroupTotals;
 import io.sitemirror.worker.position.query.MoveRequest;
 import io.sitemirror.worker.status.CheckpointStatus;
 import io.sitemirror.worker.status.FlowStatus;
+import io.sitemirror.worker.status.Readiness;
 import io.sitemirror.worker.status.SiteStatus;
 import io.sitemirror.worker.status.TopicStatus;
 import java.util.ArrayList;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param failures why the target is not prepared, each with its next action
  * @param lagMs of the lost site's records, including those behind an open transaction, or {@link SiteStatus.Flow#UNKNOWN_LAG_MS}
  * @param strandedRecordCount the lost site's offsets that the target lacks, or null if unknown
- * @param checkpointAgeMs a running group repeats what it has processed in this time and since its last commit
+ * @param checkpointAgeMs a running group repeats what it has processed in this time and since its last commit; unknown while a group is rewound
  * @param laggingTopics the worst blocked or lagging copies of the lost site's topics
  * @param absentTopics the lost site's topics of which the target has only the copy, so that producers cannot move
  * @param groups the worst first, up to the request's limit
@@ -79,6 +80,7 @@ public record Audit(
                     + status.site() + ", or select those that move with --producer-topics.");
         }
         failures.addAll(listSiteFailures(status, groups.unreachableSites()));
+        boolean hasRewoundGroups = status.problemCounts().getOrDefault(Readiness.REWOUND_GROUP_PROBLEM, 0) > 0;
         return new Audit(
                 lostSite,
                 status.site(),
@@ -89,7 +91,7 @@ public record Audit(
                         .map(SiteStatus.Flow::backlogRecords)
                         .orElse(null),
                 status.checkpoints().stream()
-                        .filter(checkpoint -> checkpoint.source().equals(lostSite))
+                        .filter(checkpoint -> checkpoint.source().equals(lostSite) && !hasRewoundGroups)
                         .mapToLong(CheckpointStatus::ageMs)
                         .findFirst()
                         .orElse(SiteStatus.Flow.UNKNOWN_LAG_MS),

@@ -1,6 +1,7 @@
 package io.sitemirror.worker.overview;
 
 import static io.sitemirror.worker.status.Formats.formatAge;
+import static io.sitemirror.worker.status.Formats.formatCheckpointAge;
 import static io.sitemirror.worker.status.Formats.formatCount;
 import static io.sitemirror.worker.status.Formats.formatTimeBefore;
 
@@ -143,8 +144,10 @@ public final class SiteViews {
                             formatCount(Math.round(entry.flow().recordsPerS())),
                             formatCount(entry.flow().backlogRecords()),
                             formatAge(entry.flow().lagMs()),
-                            formatAge(entry.target()
-                                    .getCheckpointAgeMs(entry.flow().origin()))
+                            formatCheckpointAge(
+                                    entry.target()
+                                            .getCheckpointAgeMs(entry.flow().origin()),
+                                    entry.target().problemCounts())
                         }));
     }
 

@@ -4,6 +4,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Formats the values of reports for people. A null value is unknown. */
@@ -39,6 +40,15 @@ public final class Formats {
     /** Formats a lag or a checkpoint age, which can be {@link SiteStatus.Flow#UNKNOWN_LAG_MS}. */
     public static String formatAge(long ageMs) {
         return formatDuration(ageMs == SiteStatus.Flow.UNKNOWN_LAG_MS ? null : ageMs);
+    }
+
+    /** Formats a site's checkpoint age, which does not cover the commits that a rewind has lowered. */
+    public static String formatCheckpointAge(long ageMs, Map<String, Integer> problemCounts) {
+        int groupCount = problemCounts.getOrDefault(Readiness.REWOUND_GROUP_PROBLEM, 0);
+        return groupCount == 0 || ageMs == SiteStatus.Flow.UNKNOWN_LAG_MS
+                ? formatAge(ageMs)
+                : formatAge(ageMs) + " (unknown for " + formatCount(groupCount)
+                        + (groupCount == 1 ? " rewound group)" : " rewound groups)");
     }
 
     /**

@@ -24,6 +24,7 @@ class AuditTest {
     private String producerTopic = "orders";
     private List<String> unreachableSites = List.of();
     private int unverifiedGroupCount;
+    private Map<String, Integer> problemCounts = Map.of();
 
     @ParameterizedTest
     @EnumSource(State.class)
@@ -81,6 +82,15 @@ class AuditTest {
                 .contains("2026-05-01T12:00:00Z");
     }
 
+    @Test
+    void checkpointAgeIsUnknownWhileAGroupIsRewound() {
+        assertThat(createAudit().checkpointAgeMs()).isZero();
+
+        problemCounts = Map.of("position_rewound", 1);
+
+        assertThat(createAudit().checkpointAgeMs()).isEqualTo(SiteStatus.Flow.UNKNOWN_LAG_MS);
+    }
+
     private List<String> listFailures() {
         return createAudit().failures();
     }
@@ -89,7 +99,7 @@ class AuditTest {
         GroupTotals totals = new GroupTotals(1, Map.of(state.getAction(), 1), Map.of(state, 1), 0, 0, 0, 0);
         return Audit.combineReports(
                 Instant.parse("2026-05-01T12:00:00.900Z").toEpochMilli(),
-                Statuses.createStatus("east", Map.of("north", 0L, "harbor", harborLagMs)),
+                Statuses.createStatus("east", Map.of("north", 0L, "harbor", harborLagMs), problemCounts),
                 new TopicReport(List.of(new TopicReport.Origin("north", 2, 0, 0, List.of(), List.of("scans")))),
                 new AffectedGroups("north", unreachableSites, totals, unverifiedGroupCount, List.of()),
                 new Audit.Options(

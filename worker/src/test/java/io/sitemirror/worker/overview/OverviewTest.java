@@ -73,6 +73,21 @@ class OverviewTest {
         assertThat(summary.worstTopics()).map(TopicStatus::topic).containsExactly("north.orders");
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, 8.1 s", "1, 8.1 s (unknown for 1 rewound group)", "2, 8.1 s (unknown for 2 rewound groups)"})
+    void checkpointAgeOfAFlowExcludesRewoundGroups(int groupCount, String expected) {
+        SiteStatus status =
+                Statuses.createStatus("east", Map.of("north", 8_100L), Map.of("position_rewound", groupCount));
+        Overview overview = Overview.combineSummaries(
+                List.of(SiteSummary.summarizeSite(status, NO_TOPICS, topic -> true)), List.of(), List.of());
+
+        assertThat(SiteViews.describeOverview(Instant.EPOCH, overview))
+                .filteredOn(section -> section.title().equals("Flows"))
+                .flatMap(section -> section.table().rows())
+                .singleElement()
+                .satisfies(row -> assertThat(row).endsWith(expected));
+    }
+
     private static SiteSummary summarize(String site, Map<String, Long> lagsMs, String... unreachableSites) {
         return SiteSummary.summarizeSite(
                 Statuses.createStatus(site, lagsMs, unreachableSites), NO_TOPICS, topic -> true);

@@ -12,6 +12,11 @@ final class Statuses {
 
     /** Each origin of {@code lagsMs} has that lag and checkpoint age. */
     static SiteStatus createStatus(String site, Map<String, Long> lagsMs, String... unreachableSites) {
+        return createStatus(site, lagsMs, Map.of(), unreachableSites);
+    }
+
+    static SiteStatus createStatus(
+            String site, Map<String, Long> lagsMs, Map<String, Integer> problemCounts, String... unreachableSites) {
         List<String> origins = lagsMs.keySet().stream().sorted().toList();
         return new SiteStatus(
                 site,
@@ -28,7 +33,7 @@ final class Statuses {
                                 origin, List.of(unreachableSites).contains(origin) ? 0 : 1, 0, 0, null, List.of()))
                         .toList(),
                 List.of(),
-                Map.of(),
+                problemCounts,
                 List.of(),
                 Map.of());
     }

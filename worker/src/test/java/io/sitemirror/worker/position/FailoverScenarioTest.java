@@ -331,6 +331,7 @@ class FailoverScenarioTest {
 
         assertThat(assessGroup(null).state()).isEqualTo(State.REWOUND);
         assertThat(assessGroup(null).rewoundRecordCount()).isEqualTo(190);
+        assertThat(assessGroup(null).checkpointAgeMs()).isNull();
         assertThat(assessGroup(null).repeatedRecordCount()).isNull();
     }
 

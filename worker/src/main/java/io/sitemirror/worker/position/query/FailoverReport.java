@@ -95,7 +95,7 @@ public record FailoverReport(String target, List<String> unreachableSites, List<
      * @param findings all causes, of which the first determines {@code state}
      * @param sources the other sites whose checkpoints are current
      * @param activeSites all sites at which the group has members or recent commits
-     * @param checkpointAgeMs the highest age among the sources, or null if unknown
+     * @param checkpointAgeMs the highest age among the sources, or null if unknown, as for the commits that a rewind has lowered
      * @param missingRecordCount origin offsets between the copies' ends and the checkpoints, or null if unknown
      * @param skippedRecordCount origin offsets that a move now would skip, or null if unknown
      * @param repeatedRecordCount origin offsets that a move now would repeat, or null if unknown

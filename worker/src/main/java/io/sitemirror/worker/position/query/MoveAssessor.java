@@ -348,7 +348,7 @@ final class MoveAssessor {
                 verdict.findings(),
                 sources,
                 allActiveSites,
-                sources.stream().allMatch(local::containsAgeMs)
+                !verdict.hasCause(Cause.REWOUND) && sources.stream().allMatch(local::containsAgeMs)
                         ? sources.stream().map(local::getAgeMsOrThrow).reduce(0L, Math::max)
                         : null,
                 countAllPositions(),
