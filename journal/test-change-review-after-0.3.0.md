@@ -1,6 +1,6 @@
 # Review of the tests and promises that changed after 0.3.0
 
-An independent model's review of every existing test, oracle, fixture and documented limit that was changed or deleted between 35f0e04a and 6e72f2fd. The model wrote none of those changes.
+An independent model's review of every existing test, oracle, fixture and documented limit that was changed or deleted between 35f0e04a and 156a2101. The model wrote none of those changes.
 It read each difference, and ran the former `RaisedStartTest`, `GroupChecker` and `DeletionSimulationTest` against the product at f8b5c990. Changes that only add cases or follow a signature are omitted.
 
 ## Weaker
@@ -11,7 +11,8 @@ It read each difference, and ran the former `RaisedStartTest`, `GroupChecker` an
 | `GroupChecker` | A rewind to the log start was permitted in partitions that a run had not discovered. | None of the seeds 0 to 3,999 of `PositionSimulation` needs it. | Removed. `TrialRunTest` covers the intended rewind. |
 | `DeletionSimulationTest` | A participant of a conflict was exempt at any offset that it had held at any restart. | The former oracle fails seeds 57, 99, 287 and 534, because it required a participant to follow the other site. The exemption relied on the product's own list of participants. | Only the last restart counts, the site must report `position_conflict`, and no participant may remain after an episode. |
 | `PeerCopyTest.namesThePeerWhileItsCopyIsLonger` | The longer survivor could report an unanswered peer for 60 s. | The report is intended, and ends within 3 s. | It must end before the peer has caught up. |
-| `ClientSessionTest`, producer IDs | The low 40 bits were ignored, so a constant ID passed. | They are shifted by design. | They must follow from the broker's ID. |
+| `ClientSessionTest`, producer IDs | The low 40 bits were ignored, so a constant ID passed. | They are random by design. | `ProduceHandlerTest` requires that two IDs differ. |
+| `StaleLeaderEpochTest`, `StaleEpochRestartTest` | Their partitions had one replica, and now have provably clean elections. | With one replica, the position now stays at the election. That repeats, and ends [a skip](bugs/unseen-lost-tail.md). | The former case at the origin is an expected failure. |
 | `PositionSimulationTest.KNOWN_VIOLATIONS` | Seeds 421 and 727 are expected to fail. | Neither kind of violation is new: 0.3.0 violates the oracle of 421 in seeds 2284 and 3439, and the four of 727 in seed 1566. Of seeds 1,000 to 3,999, six fail in 0.3.0 and eight at f8b5c990, all by repeats, delays or reports. | Kept. Each names its exact oracles. |
 
 Any change in the number of broker requests changes the scenarios of the position simulation, so its default seeds are a sample with about two failures per 1,000. Separate random sequences for scenarios and latencies would make them regression tests.
@@ -30,6 +31,8 @@ Any change in the number of broker requests changes the scenarios of the positio
 | `SurvivorSimulation`, `OriginHistoryModel`, `ThreeSiteFixture` | Stricter. No existing episode or oracle is relaxed. A killed worker's problem is cleared, as in a real process, and can then excuse no missing record. |
 | `ManualScheduler`, `SimulatedLogReader` | Stricter. Clocks can be negative, without a draw from the seed's sequence, and lookups by timestamp find markers. |
 | `ClientSessionTest`, metadata; `FetchCursorTest`; the gateway's `SimulatedSite` | Stricter: all seven slots, random response limits, and denied offset fetches. |
+| `ProduceHandlerTest`, the cases of sequence gaps | Their fix is [undone](bugs/gateway-sequence-gap-ends-producer.md). Both symptoms remain as expected failures. |
+| `PartitionIsolationTest`, `ReplicatedElectionTest` | Stricter. The latter has the former expected failure of `OpenTranslationBugTest`, which passes. |
 | `MissingCopyStatusTest` | Equal. Its owner now has a checkpoint status, because none means an unknown age. |
 
 The new episodes of `SurvivorSimulation` ran 20 seeds, and were known to fail 8 of 1,500. Three of those, among them a skip and an unreported miss, are now [expected failures](bugs/passed-gap-is-not-appended.md).
@@ -44,6 +47,7 @@ The new episodes of `SurvivorSimulation` ran 20 seeds, and were known to fail 8 
 | Replacing a lost site | Adopted records are excepted. | It was never true. The bug is open, with a test. |
 | `failover --consistent` | It also repeats since any open transaction. | The former bound skipped. |
 | The origin of a one-way flow | It is protected only once the group has run there. | Narrower. Until then it has no position of its own to protect. |
+| A client that keeps its first leader epoch | Its position also stays for 5 minutes after a restart of a partition's only replica. | A regression that only repeats, in exchange for a skip |
 | Memory per position | 450 bytes instead of 350 | Narrower. The review did not measure it. |
 | `config_mismatch` | `replication` and `groups` are not compared with workers of 0.3.0. | Narrower during the upgrade |
 
@@ -57,14 +61,15 @@ lookaround with many repetitions, a grant on a recreated topic, a copy that is w
 | [The end offset after an out-of-range error](bugs/gateway-end-offset-is-log-start.md) | **Refuted for the Java client,** against a mock broker. It holds for clients without KIP-320. |
 | [A write in flight at a silent site](bugs/gateway-planned-switch-duplicates-writes.md) | It holds for the second write, but does not cover the second delivery. |
 | [A restarted site without peers](bugs/gateway-restart-withholds-origins.md), [an undeclared job](bugs/output-without-transactions-is-stranded.md), [a topic policy's cap](bugs/copy-expires-without-delete-acl.md) | Not refuted, by reasoning only |
-| [A slow lookup of the log start](bugs/commit-at-log-start-skips.md) | It is a choice of age over safety, and a leader's failure is enough for the skip. P5 already permits that delay. |
+| [A slow lookup of the log start](bugs/commit-at-log-start-skips.md) | It was a choice of age over safety, and a leader's failure was enough for the skip. Fixed in 156a2101, and its test passes. |
 
 ## Known issues without a test
 
 Twelve new or rewritten rows had no test that is expected to fail, and have one now: a lost tail in a compacted topic, a rehearsal after the loss of the state, a slow lookup of the log start, a caught-up group after a trial, an undeclared job,
-an operator's retention that spreads, a restarted site without peers, a passed gap with a route, and the four that got the label. Two still have none:
+an operator's retention that spreads, a restarted site without peers, a passed gap with a route, and the four that got the label. Three still have none:
 
 | Row | Why |
 |---|---|
 | A topic policy starts to cap a copy | `CopyTrimmerIT` asserts its report. |
 | A consumer without leader epochs runs through a truncation | It passes the records itself, without SiteMirror. |
+| A gateway's `latest` consumer in a recreated, empty partition | The gateway's simulated origin cannot be recreated. |

@@ -1,5 +1,6 @@
 package io.sitemirror.worker.offsetsync;
 
+import static io.sitemirror.testing.KnownBug.expectFailure;
 import static io.sitemirror.worker.offsetsync.SimulatedSyncSite.COPY;
 import static io.sitemirror.worker.offsetsync.SimulatedSyncSite.ORIGIN;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -33,6 +34,11 @@ class StaleLeaderEpochTest extends SyncScenario {
         appendOriginRecords(100);
 
         assertThat(convertAtSink(180)).isEqualTo(new ConvertedCommit(createPosition(180), false, null));
+        expectFailure(
+                "stale-epoch-after-restart",
+                "exact=false",
+                () -> assertThat(convertAtSink(180))
+                        .isEqualTo(new ConvertedCommit(new OriginPosition(origin.getTopicId(), 1, 180), true, null)));
     }
 
     @Test
