@@ -11,6 +11,7 @@
 **Cost.** A false conflict in one partition now stops the mirroring of the whole group to its participants, so a move before its resolution repeats more. A group in a conflict leaves the fast path.
 
 **What remains.** Until the conflict is declared, a stopped site still follows the other. If a participant is unreachable and has never exported a partition, the third site gets the other participant's position in it.
+No fix was tried; `GroupConflictTest.thirdSiteGetsTheLogStartWhereAnUnreachableParticipantHasNoCheckpoint` is expected to fail.
 
 **Tests.** `GroupConflictTest`, whose five cases failed before, and the episode `CONFLICT` of `GroupDecisionSimulationTest`.
 `DeletionSimulationTest` let a participant keep only its own last commit. It now also permits the offset that the participant held when the group last restarted, while that site reports the conflict.

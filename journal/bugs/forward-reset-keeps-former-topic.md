@@ -6,7 +6,8 @@
 
 **Cause.** The reset's checkpoint named the group's last commit as the end up to which it had read the former topic. The test for a forward reset also compared offsets of different topics.
 
-**Fix.** A former topic precedes the current one, and a forward reset names the maximum offset as its end. A reset to the log start and a backward reset still pass nothing.
+**Fix.** A forward reset with `reset-offsets` names the maximum offset as a former topic's end. A reset to the log start and a backward reset still pass nothing.
+The first fix also covered Kafka's tools, and [caused a skip](assign-commit-passes-former-topic.md).
 
 **Cost.** None known. The format is unchanged.
 

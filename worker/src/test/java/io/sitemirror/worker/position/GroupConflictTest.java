@@ -1,9 +1,12 @@
 package io.sitemirror.worker.position;
 
+import static io.sitemirror.testing.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** North and East consume one partition independently. Their conflict holds in the group's other partitions too. */
 class GroupConflictTest extends TwoPartitionScenario {
@@ -69,6 +72,51 @@ class GroupConflictTest extends TwoPartitionScenario {
         assertPositions(IDLE, 700, 700, 700);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void resetThatEndsTheConflictRaisesNoOtherPartition(int siteIndex) {
+        setPartitionCount(3);
+        commitPosition(east, IDLE, 110);
+        commitPosition(east, 2, 50);
+        leaveGroup(east);
+
+        resetPosition(mesh.sites.get(siteIndex), BUSY, 20);
+        mesh.advanceSeconds(10);
+
+        assertPositions(BUSY, 20, 20, 20);
+        assertPositions(IDLE, 100, 100, 100);
+        assertPositions(2, 0, 0, 0);
+        runMembers(east, 700, 700, 700);
+        assertPositions(IDLE, 700, 700, 700);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {BUSY, IDLE})
+    void forwardResetOfAllPartitionsEndsTheConflictInAnyOrder(int firstPartition) {
+        commitPosition(east, IDLE, 110);
+        leaveGroup(east);
+
+        resetPosition(north, firstPartition, 800);
+        resetPosition(north, 1 - firstPartition, 800);
+        mesh.advanceSeconds(10);
+
+        assertPositions(BUSY, 800, 800, 800);
+        assertPositions(IDLE, 800, 800, 800);
+    }
+
+    @Test
+    void thirdSiteGetsTheLogStartWhereAnUnreachableParticipantHasNoCheckpoint() {
+        mesh.isolateSite(north);
+        setPartitionCount(3);
+        commitPosition(east, 2, 50);
+        mesh.advanceSeconds(20);
+
+        expectFailure(
+                "conflict-skips-idle-partition",
+                "but was: 50L",
+                () -> assertThat(fetchPosition(harbor, 2)).isEqualTo(0));
+    }
+
     @Test
     void thirdSiteThatCommitsOnlyInTheIdlePartitionKeepsItsPosition() {
         commitPosition(east, IDLE, 110);
@@ -78,5 +126,10 @@ class GroupConflictTest extends TwoPartitionScenario {
         mesh.advanceSeconds(20);
 
         assertPositions(IDLE, 100, 110, 400);
+    }
+
+    private void resetPosition(SimulatedSite site, int partition, long position) {
+        new SimulatedCommands(mesh, report -> {})
+                .resetOffset(site, GROUP, getPartition(site, partition), position + site.getShift(ORIGIN));
     }
 }

@@ -4,11 +4,11 @@ import static io.sitemirror.testing.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginPartition;
-import io.sitemirror.worker.proto.GroupCommand;
-import io.sitemirror.worker.proto.PositionsRequest;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,6 +74,33 @@ class ResetCommandScopeTest {
         assertThat(readNextRecord(east)).isEqualTo(140);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 30})
+    void memberThatCommitsBeforeTheResetIsConvertedContinuesIt(int resetOffset) {
+        recreateTopicAfter(10);
+
+        TopicPartition partition = north.findLog(PARTITION).partition;
+        north.coordinator.resetOffset(GROUP, partition, resetOffset);
+        mesh.simulation.advanceTime(Duration.ofMillis(50));
+        new SimulatedCommands(mesh).storeReset(north, GROUP, partition, resetOffset);
+        runMember(north, 40);
+
+        assertThat(readNextRecord(east)).isEqualTo(resetOffset == 0 ? 10 : 140);
+    }
+
+    /** The commits of an {@code assign()} consumer without leader epochs equal resets with Kafka's tools. */
+    @ParameterizedTest
+    @ValueSource(ints = {10, 80})
+    void commitsWithoutMembersAndLeaderEpochPassNoRecordOfAFormerTopic(int formerOffset) {
+        recreateTopicAfter(formerOffset);
+
+        for (int offset = 20; offset <= 40; offset += 10) {
+            north.coordinator.resetOffset(GROUP, north.findLog(PARTITION).partition, offset);
+            mesh.advanceSeconds(15);
+            assertThat(readNextRecord(east)).isEqualTo(formerOffset);
+        }
+    }
+
     @Test
     void resetToTheLogStartPassesNoRecordOfAFormerTopic() {
         recreateTopicAfter(10);
@@ -114,24 +141,8 @@ class ResetCommandScopeTest {
         mesh.advanceSeconds(15);
     }
 
-    /** Does what {@code reset-offsets} does. */
     private void resetGroup(CopyingSite site, long offset) {
-        NumberedLog log = site.findLog(PARTITION);
-        site.coordinator.resetOffset(GROUP, log.partition, offset);
-        mesh.advanceSeconds(1);
-        GroupCommand.Builder command = GroupCommand.newBuilder()
-                .setGroup(GROUP)
-                .setKind(GroupCommand.Kind.RESET)
-                .addOffsets(GroupCommand.Offset.newBuilder()
-                        .setTopic(log.partition.topic())
-                        .setOffset(offset));
-        new SimulatedCommands(mesh)
-                .sendRequest(
-                        site,
-                        PositionsRequest.newBuilder()
-                                .setGroup(GROUP)
-                                .addCommands(command)
-                                .build());
+        new SimulatedCommands(mesh).resetOffset(site, GROUP, site.findLog(PARTITION).partition, offset);
         mesh.advanceSeconds(15);
     }
 

@@ -15,6 +15,7 @@ import io.sitemirror.worker.position.query.MoveRequest;
 import io.sitemirror.worker.position.query.PollingClock;
 import io.sitemirror.worker.position.query.PositionsClient;
 import io.sitemirror.worker.position.wire.MessageCompression;
+import io.sitemirror.worker.proto.GroupCommand;
 import io.sitemirror.worker.proto.GroupSummary;
 import io.sitemirror.worker.proto.PositionsRequest;
 import io.sitemirror.worker.proto.PositionsResponse;
@@ -30,6 +31,7 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the logic of the {@code positions} and {@code failover} commands in virtual time, which each call advances. */
@@ -42,6 +44,30 @@ record SimulatedCommands(AbstractMesh<?> mesh, Consumer<FailoverReport> onReport
     Optional<GroupSummary> describeGroup(AbstractSite site, String group) {
         return sendRequest(site, PositionsRequest.newBuilder().setGroup(group).build()).getGroupsList().stream()
                 .findFirst();
+    }
+
+    /** Does what {@code reset-offsets} does. */
+    void resetOffset(AbstractSite site, String group, TopicPartition partition, long offset) {
+        site.coordinator.resetOffset(group, partition, offset);
+        mesh.advanceSeconds(1);
+        storeReset(site, group, partition, offset);
+    }
+
+    /** Sends the command that follows the commit of {@code reset-offsets}. */
+    void storeReset(AbstractSite site, String group, TopicPartition partition, long offset) {
+        GroupCommand.Builder command = GroupCommand.newBuilder()
+                .setGroup(group)
+                .setKind(GroupCommand.Kind.RESET)
+                .addOffsets(GroupCommand.Offset.newBuilder()
+                        .setTopic(partition.topic())
+                        .setPartition(partition.partition())
+                        .setOffset(offset));
+        sendRequest(
+                site,
+                PositionsRequest.newBuilder()
+                        .setGroup(group)
+                        .addCommands(command)
+                        .build());
     }
 
     /** Returns the arguments of an operator who knows that the groups read at the target what they have read so far. */

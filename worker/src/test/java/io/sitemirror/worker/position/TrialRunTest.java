@@ -124,6 +124,77 @@ class TrialRunTest extends TwoPartitionScenario {
         assertPositions(IDLE, 50, 50, 50);
     }
 
+    /** Production's first commit after the failback replaces its own commit, and so starts no run. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void partitionThatTheTrialHasNotReadKeepsACompletedMove(boolean commitsEpochs) {
+        leaderEpoch = commitsEpochs ? Optional.of(0) : Optional.empty();
+        commitPosition(north, IDLE, 20, leaderEpoch);
+        runProduction(1);
+        mesh.advanceSeconds(10);
+        commitPosition(east, IDLE, 220, leaderEpoch);
+        mesh.advanceSeconds(10);
+        runProduction(6);
+        commitPosition(east, BUSY, 900, leaderEpoch);
+
+        finishProduction();
+
+        assertPositions(IDLE, 220, 220, 220);
+    }
+
+    @Test
+    void firstCommitAfterAPauseInOnePartitionAcceptsNoTrialInAnother() {
+        setPartitionCount(3);
+        commitPosition(north, IDLE, 50);
+        commitPosition(north, 2, 50);
+        runProduction(6);
+        commitPosition(east, IDLE, 900);
+        runProduction(2);
+        commitPosition(east, BUSY, 900);
+        mesh.advanceSeconds(2);
+        commitPosition(north, 2, 51);
+
+        finishProduction();
+
+        assertPositions(IDLE, 50, 50, 50);
+    }
+
+    @Test
+    void checkpointThatArrivesAfterTheOverrideIsDiscarded() {
+        configure("groups: {max-overlap: 10s}");
+        joinGroup(north);
+        commitPosition(north, IDLE, 50);
+        runProduction(2);
+        commitPosition(east, BUSY, 900);
+        runProduction(1);
+        mesh.isolateSite(east);
+        commitPosition(east, IDLE, 900);
+        runProduction(10);
+        mesh.restoreAll();
+
+        finishProduction();
+
+        expectFailure(
+                "trial-kept-in-other-partitions",
+                "but was: 900L",
+                () -> assertThat(fetchPosition(north, IDLE)).isEqualTo(50));
+    }
+
+    @Test
+    void caughtUpProductionThatRestartsBeforeItDiscoversATopicFindsItsLogStart() {
+        joinGroup(north);
+        runProduction(2);
+        mesh.sites.forEach(site -> SeedingTest.addCopies(site, "audit"));
+        runTrialInNewTopic(productionPosition);
+
+        leaveGroup(north);
+
+        expectFailure(
+                "trial-kept-in-other-partitions",
+                "but was: 50L",
+                () -> assertThat(fetchNewTopicPosition(north)).isEqualTo(0));
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {5, 400})
     void topicThatProductionHasNotDiscoveredReturnsToTheLogStart(int topicAgeSeconds) {
@@ -131,7 +202,7 @@ class TrialRunTest extends TwoPartitionScenario {
         runProduction(2);
         mesh.sites.forEach(site -> SeedingTest.addCopies(site, "audit"));
         mesh.advanceSeconds(topicAgeSeconds);
-        runTrialInNewTopic();
+        runTrialInNewTopic(900);
 
         finishProduction();
 
@@ -144,7 +215,7 @@ class TrialRunTest extends TwoPartitionScenario {
         joinGroup(north);
         runProduction(2);
         SeedingTest.addCopies(east, "audit");
-        runTrialInNewTopic();
+        runTrialInNewTopic(900);
         finishProduction();
 
         SeedingTest.addCopies(north, "audit");
@@ -158,7 +229,7 @@ class TrialRunTest extends TwoPartitionScenario {
         joinGroup(north);
         runProduction(2);
         mesh.sites.forEach(site -> SeedingTest.addCopies(site, "audit"));
-        runTrialInNewTopic();
+        runTrialInNewTopic(900);
         assertThat(fetchNewTopicPosition(north)).isZero();
 
         // Members that have not subscribed within the time of a discovery do not read the topic.
@@ -173,7 +244,7 @@ class TrialRunTest extends TwoPartitionScenario {
         productionPosition = 898;
         runProduction(2);
         mesh.sites.forEach(site -> SeedingTest.addCopies(site, "audit"));
-        runTrialInNewTopic();
+        runTrialInNewTopic(900);
         runProduction(7);
 
         leaveGroup(north);
@@ -184,9 +255,9 @@ class TrialRunTest extends TwoPartitionScenario {
                 () -> assertThat(fetchNewTopicPosition(north)).isZero());
     }
 
-    private void runTrialInNewTopic() {
+    private void runTrialInNewTopic(long busyPosition) {
         east.coordinator.setSubscribedTopics(GROUP, List.of("north.orders", NEW_TOPIC.topic()));
-        commitPosition(east, BUSY, 900);
+        commitPosition(east, BUSY, busyPosition);
         east.coordinator.commitOffset(
                 GROUP, NEW_TOPIC, new OffsetAndMetadata(50 + east.getShift("harbor"), Optional.of(0), ""));
         mesh.advanceSeconds(3);

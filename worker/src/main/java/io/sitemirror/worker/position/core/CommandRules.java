@@ -25,7 +25,34 @@ public final class CommandRules {
                                 || !log.hasReached(own.progress(), other.progress()));
     }
 
+    /** A reset that ends the group's conflict chooses no site for its other partitions, so those get the lowest position. */
     static void applyReset(GroupUpdate update, Position position, long timeMs) {
+        boolean forward = position.forwardReset != null && position.hasOffset();
+        supersedeWithOffset(update, position, timeMs);
+        position.forwardReset = forward ? Position.ForwardReset.CONFIRMED : null;
+        List<String> conflictSites = update.group.conflictSites;
+        if (conflictSites.isEmpty()) {
+            return;
+        }
+        update.write(position);
+        if (update.group.updateConflictSites()) {
+            update.changePositions(position.partition, other -> {
+                Selection selection = Selection.of(other.listVersions(), update.settings, conflictSites);
+                if (selection.isConflict() && !isResetLocally(update, other)) {
+                    supersedeWithLowest(update, other, selection.winners(), timeMs);
+                }
+            });
+            update.invalidatePositions(0);
+        }
+    }
+
+    /** Returns whether a rewind of this site supersedes the versions of all others. */
+    private static boolean isResetLocally(GroupUpdate update, Position position) {
+        return Selection.of(position.listVersions(), update.settings).winners().stream()
+                .allMatch(winner -> winner.site().equals(update.site));
+    }
+
+    private static void supersedeWithOffset(GroupUpdate update, Position position, long timeMs) {
         if (position.hasOffset()) {
             CommitRules.exportOffset(
                     update, position, CommitRules.createSupersedingVersion(update, position, timeMs), timeMs);
@@ -104,7 +131,13 @@ public final class CommandRules {
             position.overlap = null;
             return;
         }
-        List<Checkpoint> candidates = position.listCheckpoints(selection.listCandidates(update.site));
+        supersedeWithLowest(update, position, selection.listCandidates(update.site), timeMs);
+    }
+
+    /** The local offset takes the place of the lowest of {@code versions} if those cannot be compared yet. */
+    private static void supersedeWithLowest(
+            GroupUpdate update, Position position, List<Version> versions, long timeMs) {
+        List<Checkpoint> candidates = position.listCheckpoints(versions);
         boolean comparable = candidates.stream()
                         .map(checkpoint -> checkpoint.progress().position().topicId())
                         .distinct()
@@ -117,7 +150,7 @@ public final class CommandRules {
                             checkpoint -> checkpoint.progress().position().offset()));
             supersedeAll(update, position, lowest, timeMs);
         } else {
-            applyReset(update, position, timeMs);
+            supersedeWithOffset(update, position, timeMs);
         }
     }
 }

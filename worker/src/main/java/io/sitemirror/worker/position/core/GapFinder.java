@@ -65,11 +65,15 @@ final class GapFinder {
         if (previous.isEmpty()) {
             return converted;
         }
-        if (isForwardReset(converted, previous)) {
+        // A consumer of a recreated topic cannot have read the former one, so only the command passes that.
+        boolean confirmedReset =
+                position.forwardReset == Position.ForwardReset.CONFIRMED && commit.kind() != PendingCommit.Kind.ADVANCE;
+        if (confirmedReset || isForwardReset(converted, previous)) {
             // An idle consumer without a membership that has started at the log start commits like a reset.
             long logStartOffset = log.findLogStartAfterCommit();
             if (offset > logStartOffset) {
-                return logStartOffset < 0 ? null : converted.passFormerTopics();
+                Progress reset = confirmedReset ? converted.passFormerTopics() : converted;
+                return logStartOffset < 0 ? null : reset;
             }
         }
         // Between two local commits, a consumer may have read the deleted records.
@@ -214,13 +218,7 @@ final class GapFinder {
                         .allMatch(checkpoint -> checkpoint
                                         .getLineage()
                                         .lacksRewind(commit.version().lineage())
-                                && precedes(checkpoint.progress().position(), converted));
-    }
-
-    private static boolean precedes(OriginPosition earlier, Progress later) {
-        return earlier.topicId().equals(later.position().topicId())
-                ? earlier.offset() < later.position().offset()
-                : later.toCommit().findTopicEnd(earlier.topicId()) != null;
+                                && ImportRules.mayBeFurther(converted, checkpoint.progress()));
     }
 
     /** Looks up the log start if the known one shows no gap after {@code starts}, because it can be 5 s old. */

@@ -55,6 +55,7 @@ final class TranslationRules {
         position.recordOffset = translated.recordOffset();
         position.recordTimestampMs = translated.timestampMs();
         position.resetCount = 0;
+        position.forwardReset = null;
         position.pendingCommit = null;
         position.earlierCommit = null;
         position.overlap = null;
