@@ -1,6 +1,6 @@
 # Review of the tests and promises that changed after 0.3.0
 
-An independent model's review of every existing test, oracle, fixture and documented limit that was changed or deleted between 35f0e04a and 156a2101. The model wrote none of those changes.
+An independent model's review of every existing test, oracle, fixture and documented limit that was changed or deleted between 35f0e04a and a4fb25b9. The model wrote none of those changes.
 It read each difference, and ran the former `RaisedStartTest`, `GroupChecker` and `DeletionSimulationTest` against the product at f8b5c990. Changes that only add cases or follow a signature are omitted.
 
 ## Weaker
@@ -66,10 +66,11 @@ lookaround with many repetitions, a grant on a recreated topic, a copy that is w
 ## Known issues without a test
 
 Twelve new or rewritten rows had no test that is expected to fail, and have one now: a lost tail in a compacted topic, a rehearsal after the loss of the state, a slow lookup of the log start, a caught-up group after a trial, an undeclared job,
-an operator's retention that spreads, a restarted site without peers, a passed gap with a route, and the four that got the label. Three still have none:
+an operator's retention that spreads, a restarted site without peers, a passed gap with a route, and the four that got the label. Four still have none:
 
 | Row | Why |
 |---|---|
 | A topic policy starts to cap a copy | `CopyTrimmerIT` asserts its report. |
 | A consumer without leader epochs runs through a truncation | It passes the records itself, without SiteMirror. |
 | A gateway's `latest` consumer in a recreated, empty partition | The gateway's simulated origin cannot be recreated. |
+| A forward reset with Kafka's tools in a recreated topic | `ResetCommandScopeTest` requires the opposite for a consumer with the same commits. |

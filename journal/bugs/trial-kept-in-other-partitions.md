@@ -15,4 +15,4 @@ An aborted move is such a trial.
 **What remains.** A trial is recognized only in a partition in which production advances behind it. If production is caught up, and restarts before it has discovered a new topic, it takes the trial's position there.
 So it does in an idle partition whose trial checkpoint arrives after the override. No fix was tried for either. In `TrialRunTest`, `caughtUpProductionThatRestartsBeforeItDiscoversATopicFindsItsLogStart` and `checkpointThatArrivesAfterTheOverrideIsDiscarded` are expected to fail.
 
-**Tests.** `TrialRunTest`, and the episode `TRIAL` of `GroupDecisionSimulationTest`. `caughtUpProductionThatRestartsBeforeItsDiscoveryFindsTheLogStart` is expected to fail.
+**Tests.** `TrialRunTest`, and the episode `TRIAL` of `GroupDecisionSimulationTest`. `caughtUpProductionThatRestartsBeforeItDiscoversATopicFindsItsLogStart` is expected to fail.

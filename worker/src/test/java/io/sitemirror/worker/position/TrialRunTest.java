@@ -237,24 +237,6 @@ class TrialRunTest extends TwoPartitionScenario {
         assertThat(fetchNewTopicPosition(north)).isEqualTo(50);
     }
 
-    /** Production is at the log end, so it never advances behind the trial. */
-    @Test
-    void caughtUpProductionThatRestartsBeforeItsDiscoveryFindsTheLogStart() {
-        joinGroup(north);
-        productionPosition = 898;
-        runProduction(2);
-        mesh.sites.forEach(site -> SeedingTest.addCopies(site, "audit"));
-        runTrialInNewTopic(900);
-        runProduction(7);
-
-        leaveGroup(north);
-
-        expectFailure(
-                "trial-kept-in-other-partitions",
-                "but was: 50L",
-                () -> assertThat(fetchNewTopicPosition(north)).isZero());
-    }
-
     private void runTrialInNewTopic(long busyPosition) {
         east.coordinator.setSubscribedTopics(GROUP, List.of("north.orders", NEW_TOPIC.topic()));
         commitPosition(east, BUSY, busyPosition);
