@@ -1,5 +1,7 @@
 # Appending a passed lost tail late
 
+Built in `9386cae3` to `6292d23a`, and undone before any release. The [bug](bugs/passed-gap-is-not-appended.md) is open.
+
 ## Problem
 
 A copy passes a gap of its origin while no site reaches the only holder of the lost records. Those never reached the copy, which misses P8. [The audit](passed-gap-audit.md) only reported them.
@@ -9,7 +11,7 @@ A copy passes a gap of its origin while no site reaches the only holder of the l
 | Option | Cost | Verdict |
 |---|---|---|
 | Wait for the holder | Without evidence of a loss, every election with one replica and every recreation stops a partition at a healthy site for the whole outage of a third. It can lose further records to retention. | Rejected, not measured |
-| Append the records when the audit finds them | They follow later ones. The partition rests for one round trip and their transfer. | Chosen, except for compacted topics, where an old value would replace a new one |
+| Append the records when the audit finds them | They follow later ones. The partition rests for one round trip and their transfer. | Tried, except for compacted topics, where an old value would replace a new one |
 | The same, and return through the origin's divergence | Everything since the divergence crosses the link again. | Only after a takeover in the middle |
 
 `LateCopy` asks for the segment that has the missing record. The peer serves it from the offset up to which history IDs prove that the target has it, or whole if the target has nothing of its topic.
@@ -42,3 +44,16 @@ On new seeds, 2 of 8,000 ordinary ones failed (403043, 403808), both with a repo
 Of 1,000 with repeated unclean elections, 10 missed P8 without IDs, and seed 500514 repeated a late tail that had returned to the origin. The records after the return are now compared with the held ones.
 
 `LateCopyTest.noTranslationPassesAnUnreadRecord` translates every offset between such a copy and both other sites.
+
+## Why it was undone
+
+An independent test on real brokers found four bugs. All follow from records that stand after newer ones.
+
+| Bug | Result |
+|---|---|
+| The topic becomes compacted later | Compaction keeps the late, older value of a key, and removes the current one. |
+| A site is refilled from such a copy | The new copy lacks the late records. |
+| A group has read the late records | Its position at the other sites stays behind. |
+| `verify` | It rejects the copy. |
+
+The first loses live data, which 0.3.0 does not. A further attempt must first make compaction, refills, translation, `verify` and the gateway independent of the copy's order.

@@ -8,4 +8,4 @@
 
 **Fix.** Every owner audits once. That costs one request per partition and takeover, which partitions beyond leader epoch 0 already had.
 
-**Test.** `LateCopyTest.newOwnerAuditsACopyThatHasStartedUnanswered`
+**Test.** `PassedGapTest.newOwnerAuditsACopyThatHasStartedUnanswered`

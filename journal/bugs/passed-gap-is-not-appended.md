@@ -1,18 +1,11 @@
-# Some gaps that a copy has passed are never appended
+# A gap that a copy has passed is never appended
 
-Open. **Found by** simulations; it is what [late copies](../late-copies.md) leave of an older known issue.
+Open. **Found by** simulations.
 
-**Symptom.** A copy passes a gap while the only holder of its records is unreachable. With a route, in a compacted topic, without history IDs or after retention, it never gets them, which misses P8. It reports `records_only_at_peer` or `offsets_deleted`.
+**Symptom.** A copy passes a gap while the only holder of its records is unreachable. It never gets them, which misses P8, and reports `records_only_at_peer` or `offsets_deleted`.
 
-**Cause.** Late records follow newer ones. A gateway needs increasing origin coordinates, and in a compacted topic an old value would replace a new one.
+**Cause.** The records could only follow newer ones. [That attempt](../late-copies.md) lost live values in compacted topics, and was undone.
 
-**Further cases.** Eight of the seeds 0 to 1,499 of `SurvivorSimulation.runUnansweredGaps` fail, all beyond its 20 default ones. Whether 0.3.0 fails them is unknown.
+**Further cases.** With the attempt, seed 339 of its simulation of unanswered gaps lacked eight records without a report, and seed 311 skipped one. Both had a compacted topic, so nothing was appended late. Neither is traced, and whether 0.3.0 fails them is unknown. The simulation is `SurvivorSimulation.runUnansweredGaps` of `6292d23a`.
 
-| Seeds | Result |
-|---|---|
-| 108, 533, 644, 1003 | The passed records are reported, but not appended, although none of those exceptions applies. |
-| 445, 768 | A compacted copy lacks records, and reports that. |
-| 339 | A copy lacks eight records without a report. It is not traced. |
-| 311 | A copy skips a record. It is not traced. |
-
-**Tests.** The last assertion of `LateCopyTest.onlyReportsThePassedRecordsIfARouteIsConfigured` is expected to fail, and so are seeds 108, 311 and 339 in `SurvivorSimulationTest`.
+**Test.** The last assertion of `PassedGapTest.copyGetsThePassedRecordsWhenTheirHolderReturns` is expected to fail.

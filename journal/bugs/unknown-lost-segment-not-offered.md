@@ -8,7 +8,4 @@
 
 **Fix.** If the origin has rejected the target's position and does not serve the peer, that segment is searched for later records like a lost one. In 1,000 seeds from 200,000 on, the misses fell from 15 to 11.
 
-Two related cases are offered too: a last segment that replaces a record which the origin has again, and the continuation of a returned tail that both copies have left at the same position.
-With other timing, they lowered the misses of those seeds from 16 to 12.
-
-**Test.** Seeds 15 and 57 of `SurvivorSimulationTest.survivorsConvergeThroughRepeatedUncleanElections`
+**Test.** Seed 15 of `SurvivorSimulationTest.survivorsConvergeThroughRepeatedUncleanElections`

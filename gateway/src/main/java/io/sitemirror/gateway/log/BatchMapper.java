@@ -42,7 +42,7 @@ final class BatchMapper {
 
     /**
      * Returns the batch's ranges in log order, and caches them. A single range covers the whole batch. A copy's markers
-     * and empty batches have none, nor do its late records, or the batches that applications have written to it.
+     * and empty batches have none, nor do the batches that applications have written to it.
      *
      * @throws UnmappedRecordException if any record has no virtual offset
      */
@@ -94,9 +94,7 @@ final class BatchMapper {
             return List.of();
         }
         long producerId = RecordBatches.getProducerId(batch);
-        if (producerId < 0
-                || RecordBatches.isTransactional(batch)
-                || log.getProvenance().isLate(baseOffset)) {
+        if (producerId < 0 || RecordBatches.isTransactional(batch)) {
             return List.of();
         }
         verifyChecksum(log, batch);

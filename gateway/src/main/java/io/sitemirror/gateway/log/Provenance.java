@@ -54,11 +54,6 @@ public interface Provenance {
 
     LocalPrefix getPrefix();
 
-    /** Returns whether the copy has appended the record at {@code localOffset} after later ones, so that it has no virtual offset. */
-    default boolean isLate(long localOffset) {
-        return false;
-    }
-
     /** Returns the offsets at which a copy continues after a lost tail or a former topic. */
     List<Long> listSegmentStarts();
 

@@ -77,7 +77,10 @@ final class LogNumbering {
 
     /** A segment that reuses the coordinates of its predecessor has no numbers until its origin has raised its incarnation. */
     int findCopyIncarnation(long localOffset, Uuid topicId, int leaderEpoch, long offset) {
-        int index = findSegmentIndex(localOffset);
+        int index = segments.size() - 1;
+        while (index >= 0 && segments.get(index).copyOffset() > localOffset) {
+            index--;
+        }
         int incarnation = findSegmentIncarnation(index, topicId, leaderEpoch, offset);
         if (index < 1 || !segments.get(index - 1).start().topicId().equals(topicId)) {
             return incarnation;
@@ -90,19 +93,6 @@ final class LogNumbering {
                         <= findSegmentIncarnation(
                                 index - 1, topicId, previousEnd.leaderEpoch(), previousEnd.offset() - 1);
         return reuses ? Provenance.UNKNOWN_INCARNATION : incarnation;
-    }
-
-    boolean isLate(long localOffset) {
-        int index = findSegmentIndex(localOffset);
-        return index >= 0 && segments.get(index).late();
-    }
-
-    private int findSegmentIndex(long localOffset) {
-        int index = segments.size() - 1;
-        while (index >= 0 && segments.get(index).copyOffset() > localOffset) {
-            index--;
-        }
-        return index;
     }
 
     private int findSegmentIncarnation(int index, Uuid topicId, int leaderEpoch, long offset) {

@@ -146,12 +146,6 @@ final class WorkerProvenance implements Provenance {
     }
 
     @Override
-    public boolean isLate(long localOffset) {
-        LogNumbering known = numbering;
-        return known != null && known.isLate(localOffset);
-    }
-
-    @Override
     public List<Long> listSegmentStarts() {
         LogNumbering known = numbering;
         return known == null ? List.of() : known.listSegmentStarts();

@@ -157,25 +157,6 @@ class WorkerProvenanceTest {
                 .containsExactly(VirtualOffsets.encodeLocalOffset(SLOT, 0), toPosition(0));
     }
 
-    /** Workers have appended them before the route was configured. */
-    @Test
-    void passesLateRecordsInsteadOfBlockingTheLaterOnes() {
-        history = LOST;
-        copy.appendCopies(0, 0, 5);
-        copy.appendCopies(1, 5, 1);
-        copy.appendCopies(0, 5, 3);
-        copy.appendCopies(1, 6, 1);
-        addSegment(0, TOPIC_ID);
-        description
-                .addSegments(
-                        new Segment(6, new OriginPosition(TOPIC_ID, 0, 5), new LogPosition(1, 6), 1, true).toProto())
-                .addSegments(new Segment(9, new OriginPosition(TOPIC_ID, 1, 6), new LogPosition(0, 8)).toProto());
-        long first = VirtualOffsets.encodeOffset(0, 1, 5);
-
-        assertThat(readOffsets(copy, first)).containsExactly(first, first + 1);
-        assertThat(readOffsets(copy, first + 1)).containsExactly(first + 1);
-    }
-
     @Test
     void replacementWithoutAHigherIncarnationIsNotEnteredAtTheOffsetOfTheLostTail() {
         copy.appendCopies(0, 0, 5);

@@ -15,6 +15,7 @@ import java.net.ProtocolException;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
 
 /** Converts a {@link CopyRequest} to and from its Protobuf message. */
 public final class CopyCodec {
@@ -37,8 +38,7 @@ public final class CopyCodec {
                 options.getInquiredSite().isEmpty()
                         ? null
                         : new CopyRequest.Inquiry(options.getInquiringSite(), options.getInquiredSite()),
-                options.getAudit(),
-                options.hasPassedRecord() ? decodeRecord(options.getPassedRecord()) : null);
+                options.getAudit());
     }
 
     static CopyOptions encodeOptions(CopyRequest request) {
@@ -51,31 +51,20 @@ public final class CopyCodec {
             options.setInquiringSite(request.inquiry().target())
                     .setInquiredSite(request.inquiry().peer());
         }
-        if (request.passedRecord() != null) {
-            options.setPassedRecord(encodeRecord(request.passedRecord()));
-        }
         encodeTarget(request.target(), options);
         encodeOrigin(request.origin(), options);
         return options.build();
     }
 
-    public static FeedEvent.CopyEnd encodeEnd(CopyListener.End end, PeerState peer) {
-        OriginPosition adoptedEnd = peer.adoptedEnd();
+    public static FeedEvent.CopyEnd encodeEnd(CopyListener.End end, @Nullable OriginPosition adoptedEnd) {
         FeedEvent.CopyEnd.Builder message = FeedEvent.CopyEnd.newBuilder()
                 .setHasUnservedRecords(end == CopyListener.End.UNSERVED_RECORDS)
                 .setHasNextRecords(end == CopyListener.End.NEXT_RECORDS)
-                .setUnreachable(end == CopyListener.End.UNREACHABLE)
-                .setServedByOrigin(peer.servedByOrigin());
+                .setUnreachable(end == CopyListener.End.UNREACHABLE);
         if (adoptedEnd != null) {
             message.setAdoptedEnd(encodePoint(adoptedEnd));
         }
         return message.build();
-    }
-
-    static PeerState decodePeerState(FeedEvent.CopyEnd message) throws ProtocolException {
-        return new PeerState(
-                message.hasAdoptedEnd() ? decodePoint(message.getAdoptedEnd()).toOriginPosition() : null,
-                message.getServedByOrigin());
     }
 
     static CopyListener.End decodeEnd(FeedEvent.CopyEnd message) {
@@ -86,18 +75,6 @@ public final class CopyCodec {
             return CopyListener.End.UNREACHABLE;
         }
         return message.getHasUnservedRecords() ? CopyListener.End.UNSERVED_RECORDS : CopyListener.End.COMPLETE;
-    }
-
-    static RecordFingerprint decodeRecord(FeedEvent.CopyFound.SegmentRecord message) throws ProtocolException {
-        PayloadReader.checkRange("offset", message.getRecord().getOffset(), FeedProtocol.MAX_OFFSET);
-        return RecordFingerprint.fromProto(TopicIds.fromProto(message.getTopicId()), message.getRecord());
-    }
-
-    static FeedEvent.CopyFound.SegmentRecord encodeRecord(RecordFingerprint record) {
-        return FeedEvent.CopyFound.SegmentRecord.newBuilder()
-                .setTopicId(TopicIds.toProto(record.coordinates().topicId()))
-                .setRecord(record.toProto())
-                .build();
     }
 
     static OriginHistory decodeHistory(HistoryEntries message) throws ProtocolException {

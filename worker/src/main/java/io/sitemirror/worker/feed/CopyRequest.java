@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  * @param follow whether the stream continues when the peer's copy grows
  * @param inquiry if present, the answer says only whether the peer has such records that the origin lacks
  * @param audit whether the answer has only {@link CopyStart#lastRecords}
- * @param passedRecord one of those, if the target asks for the lost tail or former topic that has it instead
  */
 public record CopyRequest(
         OriginPosition position,
@@ -24,41 +23,28 @@ public record CopyRequest(
         boolean acceptsGap,
         boolean follow,
         @Nullable Inquiry inquiry,
-        boolean audit,
-        @Nullable RecordFingerprint passedRecord) {
+        boolean audit) {
     /** The origin forwards the request of {@code target} to {@code peer}, because those two are not connected. */
     public record Inquiry(String target, String peer) {}
 
     public CopyRequest(OriginPosition position, TargetCopy target, OriginState origin, boolean acceptsCompaction) {
-        this(position, target, origin, acceptsCompaction, true, false, null, false, null);
+        this(position, target, origin, acceptsCompaction, true, false, null, false);
     }
 
     public CopyRequest asAudit() {
-        return new CopyRequest(position, target, origin, acceptsCompaction, acceptsGap, false, null, true, null);
-    }
-
-    public CopyRequest forPassedRecord(RecordFingerprint record) {
-        return new CopyRequest(position, target, origin, acceptsCompaction, acceptsGap, false, null, true, record);
+        return new CopyRequest(position, target, origin, acceptsCompaction, acceptsGap, false, null, true);
     }
 
     public CopyRequest asInquiry(String targetSite, String peer) {
         return new CopyRequest(
-                position,
-                target,
-                origin,
-                acceptsCompaction,
-                acceptsGap,
-                false,
-                new Inquiry(targetSite, peer),
-                false,
-                null);
+                position, target, origin, acceptsCompaction, acceptsGap, false, new Inquiry(targetSite, peer), false);
     }
 
     public CopyRequest withoutGap() {
-        return new CopyRequest(position, target, origin, acceptsCompaction, false, follow, inquiry, false, null);
+        return new CopyRequest(position, target, origin, acceptsCompaction, false, follow, inquiry, false);
     }
 
     public CopyRequest withFollow() {
-        return new CopyRequest(position, target, origin, acceptsCompaction, acceptsGap, true, inquiry, false, null);
+        return new CopyRequest(position, target, origin, acceptsCompaction, acceptsGap, true, inquiry, false);
     }
 }

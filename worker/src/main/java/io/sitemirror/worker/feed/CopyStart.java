@@ -1,6 +1,7 @@
 package io.sitemirror.worker.feed;
 
 import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.kafka.TopicIds;
 import io.sitemirror.worker.proto.FeedEvent;
 import java.net.ProtocolException;
 import java.util.ArrayList;
@@ -42,7 +43,8 @@ public record CopyStart(
         PayloadReader.checkRange("last record count", message.getLastRecordsCount(), CopyCodec.MAX_SEGMENT_COUNT);
         List<RecordFingerprint> lastRecords = new ArrayList<>();
         for (FeedEvent.CopyFound.SegmentRecord last : message.getLastRecordsList()) {
-            lastRecords.add(CopyCodec.decodeRecord(last));
+            PayloadReader.checkRange("offset", last.getRecord().getOffset(), FeedProtocol.MAX_OFFSET);
+            lastRecords.add(RecordFingerprint.fromProto(TopicIds.fromProto(last.getTopicId()), last.getRecord()));
         }
         return new CopyStart(restart, lossEnd, lastRecords, message.getHasAllTombstones());
     }
@@ -55,7 +57,9 @@ public record CopyStart(
         if (lossEnd != null) {
             message.setLossEnd(CopyCodec.encodePosition(lossEnd));
         }
-        lastRecords.forEach(last -> message.addLastRecords(CopyCodec.encodeRecord(last)));
+        lastRecords.forEach(last -> message.addLastRecordsBuilder()
+                .setTopicId(TopicIds.toProto(last.coordinates().topicId()))
+                .setRecord(last.toProto()));
         return message.build();
     }
 

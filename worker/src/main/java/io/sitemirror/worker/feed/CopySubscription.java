@@ -1,6 +1,8 @@
 package io.sitemirror.worker.feed;
 
+import io.sitemirror.client.OriginPosition;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /** The stream of one partition from a peer's copy. */
 public interface CopySubscription extends FeedSubscription {
@@ -13,6 +15,7 @@ public interface CopySubscription extends FeedSubscription {
      */
     long getUnavailableNanos();
 
-    /** Returns {@link PeerState#UNKNOWN} before the peer's last event. */
-    PeerState getPeerState();
+    /** Returns where the adopted records that the peer retains end at the origin. Null if it has none, and before the stream's end. */
+    @Nullable
+    OriginPosition getAdoptedEnd();
 }

@@ -11,6 +11,7 @@ import io.sitemirror.worker.runtime.Scheduler;
 import java.net.ProtocolException;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A subscription to a peer's copy. Once the peer has accepted it, it ends with its connection. */
 final class InboundCopyStream extends InboundStream implements CopySubscription {
@@ -19,7 +20,7 @@ final class InboundCopyStream extends InboundStream implements CopySubscription 
     private final CopyListener listener;
     private final Scheduler scheduler;
     private long disconnectedSinceNanos;
-    private PeerState peerState = PeerState.UNKNOWN;
+    private @Nullable OriginPosition adoptedEnd;
     private int stallCount;
     private boolean found;
     private boolean ended;
@@ -57,8 +58,8 @@ final class InboundCopyStream extends InboundStream implements CopySubscription 
     }
 
     @Override
-    public PeerState getPeerState() {
-        return peerState;
+    public @Nullable OriginPosition getAdoptedEnd() {
+        return adoptedEnd;
     }
 
     @Override
@@ -145,7 +146,10 @@ final class InboundCopyStream extends InboundStream implements CopySubscription 
                     CopyCodec.decodeHistory(event.getCopyHistory().getHistory()),
                     event.getCopyHistory().getSegmentHistoryId());
         } else if (event.hasCopyEnd()) {
-            peerState = CopyCodec.decodePeerState(event.getCopyEnd());
+            if (event.getCopyEnd().hasAdoptedEnd()) {
+                adoptedEnd = CopyCodec.decodePoint(event.getCopyEnd().getAdoptedEnd())
+                        .toOriginPosition();
+            }
             endStream(CopyCodec.decodeEnd(event.getCopyEnd()));
         } else {
             throw new ProtocolException("Event " + event.getKindCase() + " is invalid for the copy of " + getPartition()

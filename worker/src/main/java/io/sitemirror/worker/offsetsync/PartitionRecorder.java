@@ -73,11 +73,6 @@ public interface PartitionRecorder {
      */
     void recordStart(OriginPosition position);
 
-    /** Like {@link #recordStart}, for records that the copy has passed. Another {@link #recordStart} returns from them. */
-    default void recordLateStart(OriginPosition position) {
-        recordStart(position);
-    }
-
     /** Records one acknowledged record without allocating. {@link #recordCopyEnd} follows the last one of a batch. */
     void recordAppend(long copyOffset, int originLeaderEpoch, long originOffset);
 

@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  * @param retentionMs the origin topic's retention time, or {@link Long#MAX_VALUE} if it is unlimited
  * @param retentionBytes its size limit, or {@link Long#MAX_VALUE} if it is unlimited
  * @param tombstoneRetentionMs its {@code delete.retention.ms}, or {@link Long#MAX_VALUE} if it was never compacted
- * @param routed whether a gateway may serve the copy, which needs increasing origin coordinates
  */
 record CopySettings(
         RemoteTopic topic,
@@ -28,15 +27,9 @@ record CopySettings(
         AdoptionChoice adoptionChoice,
         long retentionMs,
         long retentionBytes,
-        long tombstoneRetentionMs,
-        boolean routed) {
+        long tombstoneRetentionMs) {
     static CopySettings create(
-            RemoteTopic topic,
-            boolean configured,
-            boolean paused,
-            StartPosition start,
-            AdoptionChoice adoptionChoice,
-            boolean routed) {
+            RemoteTopic topic, boolean configured, boolean paused, StartPosition start, AdoptionChoice adoptionChoice) {
         return new CopySettings(
                 topic,
                 configured,
@@ -45,8 +38,7 @@ record CopySettings(
                 adoptionChoice,
                 topic.origin().getRetentionMs(),
                 topic.origin().getRetentionBytes(),
-                CopyRetention.getTombstoneRetentionMs(topic),
-                routed);
+                CopyRetention.getTombstoneRetentionMs(topic));
     }
 
     /** Returns whether records of {@code partition} should be requested from the origin. */

@@ -653,7 +653,6 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
             if (isEnabled()
                     && !appendScheduler.isCopyingDeferred()
                     && !upstreams.usesRelay()
-                    && !upstreams.isCopyingLate()
                     && tombstones.maySubscribe(queue, this::createSearchScope, copyEndOffset, this::continueIfIdle)) {
                 queue.subscribe(
                         feed,

@@ -7,7 +7,6 @@ import io.sitemirror.worker.feed.CopyListener;
 import io.sitemirror.worker.feed.CopyRequest;
 import io.sitemirror.worker.feed.CopyStart;
 import io.sitemirror.worker.feed.CopySubscription;
-import io.sitemirror.worker.feed.PeerState;
 import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.worker.offsetsync.map.OffsetMap;
 import io.sitemirror.worker.sink.divergence.SearchScope;
@@ -23,16 +22,14 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Verifies, after a partition has passed a gap, that no peer holds lost records which the copy lacks. Each peer names the last
  * record of its lost tails and former topics, and the copy is searched for those. That relies on none of the answers at the gap.
- * A {@link LateCopy} appends what is missing, and what remains missing is reported.
  *
  * <p>The incident of an unanswered gap stays until such an audit. A former owner may have passed a gap without
- * one, and every copy starts with one, so each owner audits its copy once.
+ * one, so each owner also audits once.
  */
 final class PassedGapAudit implements PeerSearch.Listener {
     private static final long INTERVAL_NANOS = Duration.ofSeconds(5).toNanos();
@@ -58,11 +55,6 @@ final class PassedGapAudit implements PeerSearch.Listener {
 
     private List<Suspect> suspects = new ArrayList<>();
     private List<Suspect> previousSuspects = List.of();
-    private @Nullable LateCopy lateCopy;
-
-    /** The suspects for which a peer has sent all that it can. */
-    private List<RecordFingerprint> requestedRecords = List.of();
-
     private boolean started;
     private boolean due;
     private boolean undecided;
@@ -94,19 +86,6 @@ final class PassedGapAudit implements PeerSearch.Listener {
         return adoptions.getHolder();
     }
 
-    /** Returns the attempt for which the queue's other streams must rest, or null. */
-    @Nullable
-    LateCopy findLateCopy() {
-        if (lateCopy != null && !lateCopy.advance()) {
-            if (lateCopy.isAnswered()) {
-                requestedRecords = Stream.concat(requestedRecords.stream(), Stream.of(lateCopy.getRecord()))
-                        .toList();
-            }
-            lateCopy = null;
-        }
-        return lateCopy;
-    }
-
     /** The audit starts once the copy is current again. */
     void requestAudit() {
         if (!due) {
@@ -132,11 +111,7 @@ final class PassedGapAudit implements PeerSearch.Listener {
         if (search != null && !search.advance()) {
             onFinished();
         }
-        if (search != null
-                || lookup != null
-                || findLateCopy() != null
-                || nowNanos - nextRoundNanos < 0
-                || !problems.areIncidentsLoaded()) {
+        if (search != null || lookup != null || nowNanos - nextRoundNanos < 0 || !problems.areIncidentsLoaded()) {
             return false;
         }
         nextRoundNanos = nowNanos + INTERVAL_NANOS;
@@ -165,10 +140,6 @@ final class PassedGapAudit implements PeerSearch.Listener {
 
     void cancel() {
         due |= search != null || lookup != null;
-        if (lateCopy != null) {
-            lateCopy.cancel();
-            lateCopy = null;
-        }
         if (search != null) {
             search.cancel();
             search = null;
@@ -193,10 +164,8 @@ final class PassedGapAudit implements PeerSearch.Listener {
     }
 
     @Override
-    public void onPeerState(String peer, PeerState state) {
-        if (state.adoptedEnd() != null) {
-            adoptions.addAnswer(peer, state.adoptedEnd());
-        }
+    public void onAdoptedRecords(String peer, OriginPosition adoptedEnd) {
+        adoptions.addAnswer(peer, adoptedEnd);
     }
 
     @Override
@@ -272,16 +241,6 @@ final class PassedGapAudit implements PeerSearch.Listener {
             due = true;
             return;
         }
-        Suspect next = suspects.stream()
-                .filter(suspect -> !requestedRecords.contains(suspect.record()))
-                .findFirst()
-                .orElse(null);
-        if (next != null && mayCopyLate()) {
-            lateCopy = new LateCopy(queue, settings.get().topic().origin().topicId(), next.peer(), next.record());
-            due = true;
-            return;
-        }
-        requestedRecords = List.of();
         if (!suspects.isEmpty()) {
             Suspect last = suspects.get(suspects.size() - 1);
             problems.reportPassedRecords(last.peer(), last.record());
@@ -290,17 +249,6 @@ final class PassedGapAudit implements PeerSearch.Listener {
         if (incident != null) {
             problems.withdrawIncident(incident);
         }
-    }
-
-    /** In a compacted topic, an old value would replace a new one. The late records and the return each need a segment. */
-    private boolean mayCopyLate() {
-        CopySettings current = settings.get();
-        return current.isEnabledForPeers()
-                && !current.routed()
-                && !current.topic().origin().isCompacted()
-                && current.topic().history().compactionEndedMs() == 0
-                && queue.getCopiedPosition() != null
-                && getMap().segments().size() + 2 <= OffsetMap.MAX_SEGMENT_COUNT;
     }
 
     /** A record that two rounds have missed will not arrive if the copy was current between them, or rests at a later record or without an origin. */

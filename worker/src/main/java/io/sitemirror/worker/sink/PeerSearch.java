@@ -3,12 +3,12 @@ package io.sitemirror.worker.sink;
 import static java.util.Objects.requireNonNull;
 
 import io.sitemirror.client.OriginPartition;
+import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.feed.CopyListener;
 import io.sitemirror.worker.feed.CopyRequest;
 import io.sitemirror.worker.feed.CopyStart;
 import io.sitemirror.worker.feed.CopySubscription;
 import io.sitemirror.worker.feed.PeerFeed;
-import io.sitemirror.worker.feed.PeerState;
 import io.sitemirror.worker.feed.RecordBlock;
 import io.sitemirror.worker.history.OriginHistory;
 import java.util.ArrayDeque;
@@ -29,8 +29,8 @@ final class PeerSearch {
 
         void onNoRecords(Query query, CopyListener.End end);
 
-        /** Precedes the end of each answer. */
-        void onPeerState(String peer, PeerState state);
+        /** Precedes the last event of a peer that retains adopted records. */
+        void onAdoptedRecords(String peer, OriginPosition adoptedEnd);
 
         /** The search is over. {@code peer} has records, and has sent none. */
         void onHolder(String peer);
@@ -150,7 +150,10 @@ final class PeerSearch {
         @Override
         public void onEnd(End end) {
             guard.accept(() -> {
-                listener.onPeerState(query.peer(), subscription.getPeerState());
+                OriginPosition adoptedEnd = subscription.getAdoptedEnd();
+                if (adoptedEnd != null) {
+                    listener.onAdoptedRecords(query.peer(), adoptedEnd);
+                }
                 if (receiver != null) {
                     receiver.onEnd(end);
                     return;

@@ -70,9 +70,6 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
             OriginState.@Nullable Successor successor,
             @Nullable Divergence divergence) {}
 
-    /** Where the copy continues after records that it appends late. */
-    private record Return(OriginPosition position, @Nullable RecordFingerprint lastRecord) {}
-
     private final ArrayDeque<Entry> entries = new ArrayDeque<>(2);
     private final OriginPartition origin;
     private final PartitionProblems problems;
@@ -96,12 +93,6 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
 
     /** Follows the entries. There is no subscription until it is resolved. */
     private @Nullable Divergence unresolvedDivergence;
-
-    /** Present from the start of a {@link LateCopy}'s stream until its entries are appended. */
-    private @Nullable Return lateReturn;
-
-    /** The history ID of the segment that the late records have ended, or null before the first of them. */
-    private @Nullable Long returnHistoryId;
 
     /** Whether the subscription and the entries are a peer's. */
     private boolean servedByPeer;
@@ -303,7 +294,7 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
 
     /** Subscribes unless there is a subscription, or entries of the previous one remain. */
     void subscribe(OriginFeed feed, Uuid topicId, StartPosition start, boolean expectsAllOffsets) {
-        if (subscription != null || !entries.isEmpty() || lateReturn != null) {
+        if (subscription != null || !entries.isEmpty()) {
             return;
         }
         subscribedTopicId = topicId;
@@ -341,18 +332,6 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
         } else if (restart != null) {
             onStart(restart);
         }
-    }
-
-    /** Continues with a peer's stream of records that the copy has passed, and afterwards at the present position. */
-    void startLateCopy(FeedSubscription peerSubscription, Uuid topicId, OriginPosition restart) {
-        continueFromPeer(peerSubscription, topicId, new CopyStart(null, null));
-        heldRecords.startPeerStream(restart);
-        receivedPosition = restart;
-        lateReturn = new Return(Objects.requireNonNull(position), lastCopiedRecord);
-    }
-
-    boolean isCopyingLate() {
-        return lateReturn != null;
     }
 
     /**
@@ -489,8 +468,6 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
         clear();
         heldRecords.clear();
         filledByOrigin = false;
-        lateReturn = null;
-        returnHistoryId = null;
         position = resumePosition;
         lastCopiedRecord = position == null ? null : RecordFingerprint.selectForPosition(position, lastRecord);
         return true;
@@ -510,9 +487,7 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
                 continue;
             }
             passHeldRecords(recorder);
-            Gap gap = !servedByPeer || (hasSeveralPeers && lateReturn == null && entry instanceof Records)
-                    ? findGapBefore(entry)
-                    : null;
+            Gap gap = !servedByPeer || (hasSeveralPeers && entry instanceof Records) ? findGapBefore(entry) : null;
             if (gap != null && !mayPass.test(gap)) {
                 return false;
             }
@@ -566,24 +541,8 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
         if (subscription == null) {
             heldRecords.discardRestart(true);
             passHeldRecords(recorder);
-            finishLateCopy(recorder);
         }
         return false;
-    }
-
-    /** A new owner lacks the position to return to. The origin then reports a divergence, and the held records are dropped. */
-    private void finishLateCopy(PartitionRecorder recorder) {
-        if (lateReturn != null && returnHistoryId != null) {
-            position = lateReturn.position();
-            lastCopiedRecord = lateReturn.lastRecord();
-            recorder.recordStart(position);
-            recorder.recordHistoryId(returnHistoryId);
-            // A second unclean election may have brought the late records back.
-            heldRecords.setChecksNextRecord(true);
-            originEnd.restartAt(position.offset());
-        }
-        lateReturn = null;
-        returnHistoryId = null;
     }
 
     /** Returns whether the queue starts with records that an earlier segment of the copy may hold. */
@@ -639,19 +598,12 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
                 ? Objects.requireNonNull(restart).position()
                 : lastHeld.coordinates().getNextPosition();
         long historyId = restart == null ? recorder.getHistoryId() : restart.historyId();
-        if (lateReturn != null) {
-            returnHistoryId = recorder.getHistoryId();
-            problems.reportLateRecords(start, previous);
-        } else if (restart != null && start.offset() < previous.offset()) {
+        if (restart != null && start.offset() < previous.offset()) {
             problems.reportDivergence(start.offset(), previous.offset());
         }
         position = start;
         lastCopiedRecord = lastHeld == null ? RecordFingerprint.createUnknownBefore(start) : lastHeld;
-        if (lateReturn == null) {
-            recorder.recordStart(start);
-        } else {
-            recorder.recordLateStart(start);
-        }
+        recorder.recordStart(start);
         histories.applyStreamId(historyId, start, recorder);
         OriginPosition lossEnd = restart == null || lastHeld != null ? null : restart.lossEnd();
         if (lossEnd != null) {

@@ -180,8 +180,7 @@ final class SinkTask {
                 TopicNames.isCopiedTo(config.get(), site, origin),
                 rule.paused() || heldCopies.contains(topic),
                 rule.start(),
-                config.get().migration().getAdoptionChoice(topic.name()),
-                !config.get().routes().isEmpty());
+                config.get().migration().getAdoptionChoice(topic.name()));
         for (int index = 0; index < topic.partitionCount(); index++) {
             SinkShardId shard =
                     new SinkShardId(origin.site(), SiteAssignment.getShard(origin.name(), index, shardCount));

@@ -9,7 +9,6 @@ import io.sitemirror.worker.feed.CopyStart;
 import io.sitemirror.worker.feed.CopySubscription;
 import io.sitemirror.worker.feed.OriginState;
 import io.sitemirror.worker.feed.OriginState.Verdict;
-import io.sitemirror.worker.feed.PeerState;
 import io.sitemirror.worker.feed.RecordBlock;
 import io.sitemirror.worker.feed.TargetCopy;
 import io.sitemirror.worker.history.OriginHistory;
@@ -94,10 +93,6 @@ final class UpstreamSelector implements PeerSearch.Listener {
     private @Nullable OriginPosition replacedPosition;
 
     private long nextRelayNanos;
-    /** A peer that the origin served when it last answered. Two others would only follow each other. */
-    private @Nullable String servedPeer;
-
-    private @Nullable String lastFollowedPeer;
     private boolean hasSeveralPeers;
 
     /** Whether the search has given up on a peer whose answer is still awaited. */
@@ -153,10 +148,6 @@ final class UpstreamSelector implements PeerSearch.Listener {
     /** Returns the peer that is known to hold records which this copy lacks and the origin does not serve, or null. */
     @Nullable
     String getLongerCopySite() {
-        LateCopy lateCopy = audit.findLateCopy();
-        if (lateCopy != null) {
-            return lateCopy.getPeer();
-        }
         if (searchesInStall && queue.isServedByPeer()) {
             return null;
         }
@@ -224,18 +215,6 @@ final class UpstreamSelector implements PeerSearch.Listener {
         boolean finishesTopic =
                 !settings.get().topic().exported() && !following && (search != null || queue.isSubscribedToPeer());
         tailUnchecked |= audit.runMaintenance(nowNanos, heldGap != null || longerCopySite != null || finishesTopic);
-        LateCopy lateCopy = audit.findLateCopy();
-        if (lateCopy != null && lateCopy.isWaiting() && heldGap == null) {
-            following = false;
-            relayed = false;
-            reset();
-            queue.unsubscribe();
-        }
-    }
-
-    /** Returns whether the origin's stream rests for a {@link LateCopy}. */
-    boolean isCopyingLate() {
-        return audit.findLateCopy() != null;
     }
 
     private void endSearch() {
@@ -349,7 +328,6 @@ final class UpstreamSelector implements PeerSearch.Listener {
                 && !relayed
                 && (originServes
                         || answers.isRequestOutdated(searchNanos)
-                        || followsUnservedPeer()
                         || ((hasSeveralPeers || skipsAwaitedPeer)
                                 && context.scheduler().getNanoTime() - searchNanos > ROTATION_INTERVAL_NANOS))) {
             stopFollowing();
@@ -364,17 +342,6 @@ final class UpstreamSelector implements PeerSearch.Listener {
 
     /** Asks the peers if the origin does not serve the partition. The queue must be empty. */
     void followPeersIfNeeded() {
-        LateCopy lateCopy = audit.findLateCopy();
-        if (lateCopy != null) {
-            if (lateCopy.isWaiting() && search == null && queue.isEmpty()) {
-                queue.unsubscribe();
-                lateCopy.start(
-                        context,
-                        settings.get().isEnabledForPeers() ? createRequest(Verdict.NONE, null, null) : null,
-                        guard);
-            }
-            return;
-        }
         if (search != null && (!Objects.equals(searchPosition, queue.getCopiedPosition()) || !search.advance())) {
             finishSearch();
         }
@@ -404,7 +371,7 @@ final class UpstreamSelector implements PeerSearch.Listener {
                                 && (!exported || context.peers().isUnreachable(origin.site(), peer)))) {
             startSearch(
                     createRequest(exported ? Verdict.NONE : Verdict.GONE, null, null),
-                    exported ? findPeerToFollow() : null,
+                    exported ? findLastConnectedPeer() : null,
                     false);
         }
         if (search != null && !search.advance()) {
@@ -498,11 +465,8 @@ final class UpstreamSelector implements PeerSearch.Listener {
     }
 
     @Override
-    public void onPeerState(String peer, PeerState state) {
-        audit.onPeerState(peer, state);
-        if (peer.equals(servedPeer) ? !state.servedByOrigin() : state.servedByOrigin() && !isServedPeerConnected()) {
-            servedPeer = state.servedByOrigin() ? peer : null;
-        }
+    public void onAdoptedRecords(String peer, OriginPosition adoptedEnd) {
+        audit.onAdoptedRecords(peer, adoptedEnd);
     }
 
     @Override
@@ -609,20 +573,6 @@ final class UpstreamSelector implements PeerSearch.Listener {
         return new CopyRequest(position, target, origin, target.lastRecord() == null || !queue.mayMissTombstones());
     }
 
-    private @Nullable String findPeerToFollow() {
-        return isServedPeerConnected() ? servedPeer : findLastConnectedPeer();
-    }
-
-    private boolean followsUnservedPeer() {
-        return lastFollowedPeer != null && isServedPeerConnected() && !lastFollowedPeer.equals(servedPeer);
-    }
-
-    private boolean isServedPeerConnected() {
-        return servedPeer != null
-                && context.peers().isConnected(servedPeer)
-                && context.peers().getPeers(queue.getOrigin()).contains(servedPeer);
-    }
-
     private @Nullable String findLastConnectedPeer() {
         return context.peers().getPeers(queue.getOrigin()).stream()
                 .filter(context.peers()::isConnected)
@@ -652,7 +602,6 @@ final class UpstreamSelector implements PeerSearch.Listener {
             }
         }
         following = followedPeer != null;
-        lastFollowedPeer = followedPeer;
         relayed = false;
         checksTail = false;
         skipsAwaitedPeer = false;

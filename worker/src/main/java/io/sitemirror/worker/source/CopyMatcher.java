@@ -75,7 +75,6 @@ final class CopyMatcher implements CopySearch {
     private final BitSet declinedSegments = new BitSet();
 
     private final OffsetMap map;
-    private final List<Integer> segmentIndexes;
     private final CopyLineage lineage;
     private final boolean compacted;
     private final boolean servedByOrigin;
@@ -100,9 +99,7 @@ final class CopyMatcher implements CopySearch {
     private int nextTailIndex;
 
     CopyMatcher(CopyStates.State state, boolean compacted, CopyRequest request) {
-        OrderedSegments ordered = OrderedSegments.create(state.map());
-        map = ordered.map();
-        segmentIndexes = ordered.indexes();
+        map = state.map();
         servedByOrigin = state.servedByOrigin();
         this.compacted = compacted;
         this.request = request;
@@ -131,11 +128,6 @@ final class CopyMatcher implements CopySearch {
             addTailProbes(map.segments().size());
         }
         return probes.poll();
-    }
-
-    @Override
-    public int getSegmentIndex(Probe probe) {
-        return segmentIndexes.get(probe.index());
     }
 
     @Override
@@ -307,18 +299,7 @@ final class CopyMatcher implements CopySearch {
 
     private boolean isLostTail(int index) {
         return !lineage.isOnChain(index)
-                && (!isLast(index)
-                        || (!servedByOrigin
-                                && (lineage.isLost(index) || isTopicGone() || replacesAcceptedRecord(index))));
-    }
-
-    /** Returns whether the segment follows the anchor and parts from it before the target's last record, which the origin has again. */
-    private boolean replacesAcceptedRecord(int index) {
-        return origin.verdict() == Verdict.ACCEPTED
-                && target.segmentHasRecord()
-                && anchorIndex >= 0
-                && index > anchorIndex
-                && getStart(index).offset() < getMinContinuationOffset();
+                && (!isLast(index) || (!servedByOrigin && (lineage.isLost(index) || isTopicGone())));
     }
 
     /**
@@ -335,18 +316,9 @@ final class CopyMatcher implements CopySearch {
         }
         List<Integer> parents = lineage.listPossibleParents(index);
         if (!parents.isEmpty()) {
-            return parents.stream()
-                            .allMatch(parent ->
-                                    findProvenEnd(parent) >= start.offset() || isHeldReturnedTail(parent, start))
-                    ? start.offset()
-                    : -1;
+            return parents.stream().allMatch(parent -> findProvenEnd(parent) >= start.offset()) ? start.offset() : -1;
         }
         return start.offset() == 0 && !isFirstOfTopic(index) ? 0 : -1;
-    }
-
-    /** Returns whether both copies have left a lost tail at {@code start} before the anchor, so that the tail continues there. */
-    private boolean isHeldReturnedTail(int index, OriginPosition start) {
-        return index < anchorIndex && map.getSegmentEnd(index).equals(start) && isEndHeld(index);
     }
 
     private @Nullable Answer judgeTail(Probe probe, Finding finding) {
@@ -848,7 +820,7 @@ final class CopyMatcher implements CopySearch {
                 && (record.leaderEpoch() <= end.leaderEpoch() || end.leaderEpoch() == OriginPosition.UNKNOWN_EPOCH);
     }
 
-    static boolean isLoss(Hole hole) {
+    private static boolean isLoss(Hole hole) {
         return hole == Hole.TRIMMED || hole == Hole.DELETED_AT_ORIGIN;
     }
 

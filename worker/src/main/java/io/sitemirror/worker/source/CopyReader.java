@@ -8,7 +8,6 @@ import io.sitemirror.worker.feed.CopyRequest;
 import io.sitemirror.worker.feed.CopyStart;
 import io.sitemirror.worker.feed.CopySubscription;
 import io.sitemirror.worker.feed.OriginState;
-import io.sitemirror.worker.feed.PeerState;
 import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.worker.history.OriginHistory;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
@@ -131,8 +130,10 @@ final class CopyReader implements LogCursor, LogListener {
         }
     }
 
-    PeerState getPeerState() {
-        return new PeerState(adoptedEnd, state != null && state.servedByOrigin());
+    /** See {@link CopySubscription#getAdoptedEnd}. */
+    @Nullable
+    OriginPosition getAdoptedEnd() {
+        return adoptedEnd;
     }
 
     @Override
@@ -229,17 +230,10 @@ final class CopyReader implements LogCursor, LogListener {
         } else if (matcher == null && !(waitsForAppends && awaitsAppends(newState))) {
             waitsForAppends = false;
             matchedState = newState;
-            matcher = createSearch(newState);
+            matcher =
+                    request.audit() ? new CopyAudit(newState, request) : new CopyMatcher(newState, compacted, request);
             startNextProbe();
         }
-    }
-
-    private CopySearch createSearch(CopyStates.State current) {
-        RecordFingerprint passedRecord = request.passedRecord();
-        if (passedRecord != null) {
-            return new PassedSegmentSearch(current, request, passedRecord);
-        }
-        return request.audit() ? new CopyAudit(current, request) : new CopyMatcher(current, compacted, request);
     }
 
     private boolean mayLackTombstones(CopyStates.State current) {
@@ -354,11 +348,10 @@ final class CopyReader implements LogCursor, LogListener {
                     ? lastRecord.coordinates().offset() + 1
                     : next.position().offset();
             long soughtOffset = next.purpose() == CopyMatcher.Purpose.LAST_REMAINING_RECORD ? 0 : originOffset;
-            int segmentIndex = current.getSegmentIndex(next);
-            seek = new CopySeek(reader, copy, map, segmentIndex, soughtOffset, offset -> {
+            seek = new CopySeek(reader, copy, map, next.index(), soughtOffset, offset -> {
                 seek = null;
                 scan = new CopyScan(
-                        map, map.segments().get(segmentIndex), offset, next.position(), lastRecord, compacted);
+                        map, map.segments().get(next.index()), offset, next.position(), lastRecord, compacted);
                 if (next.skipsEarlierRecords()) {
                     scan.skipEarlierRecords();
                 }

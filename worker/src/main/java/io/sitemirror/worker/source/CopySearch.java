@@ -8,11 +8,6 @@ interface CopySearch {
     /** Returns null if no probe remains. */
     CopyMatcher.@Nullable Probe takeProbe();
 
-    /** Returns the index of the probe's segment in the copy's map. */
-    default int getSegmentIndex(CopyMatcher.Probe probe) {
-        return probe.index();
-    }
-
     /** Returns how the stream starts at the scan's position, or null if the next probe must decide. */
     CopyMatcher.@Nullable Answer judgeFinding(CopyMatcher.Probe probe, CopyScan.Finding finding);
 

@@ -11,7 +11,6 @@ import io.sitemirror.worker.feed.CopyStart;
 import io.sitemirror.worker.feed.FeedProtocol;
 import io.sitemirror.worker.feed.OtherLastRecord;
 import io.sitemirror.worker.feed.PayloadWriter;
-import io.sitemirror.worker.feed.PeerState;
 import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.worker.history.HistoryCodec;
 import io.sitemirror.worker.history.OriginHistory;
@@ -442,8 +441,8 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
             state = State.ENDED;
             sendEvent(
                     FeedEvent.newBuilder()
-                            .setCopyEnd(CopyCodec.encodeEnd(
-                                    end, copyReader == null ? PeerState.UNKNOWN : copyReader.getPeerState())),
+                            .setCopyEnd(
+                                    CopyCodec.encodeEnd(end, copyReader == null ? null : copyReader.getAdoptedEnd())),
                     buffer.getEndPosition());
         }
     }

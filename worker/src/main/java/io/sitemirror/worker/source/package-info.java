@@ -11,7 +11,7 @@
  * late and broker requests queue, but never below the rate at which it shrinks as fast as producers write.
  *
  * <p>A worker also serves its copies to a peer, which is another target of the same origin. The peer asks when the
- * origin is unreachable, and before it passes a gap that the origin reports, to keep the records in order.
+ * origin is unreachable, and before it passes a gap that the origin reports, because records cannot be inserted later.
  * These rules keep the peer's copy exact:
  *
  * <ul>
@@ -32,7 +32,6 @@
  * </ul>
  *
  * <p>After a gap, the peer audits the answers: {@code CopyAudit} names the last record of each lost tail, and
- * {@code CopyLookup} searches the peer's copy for it. If that is missing, {@code PassedSegmentSearch} serves the tail
- * late. A copy's own late records are served only in that way.
+ * {@code CopyLookup} searches the peer's copy for it.
  */
 package io.sitemirror.worker.source;

@@ -219,7 +219,7 @@ class SinkTaskTest extends SinkScenario {
                 new OriginTopic("north", "orders", origin.getTopicId(), 1, Map.of("retention.ms", "1 week"));
         RemoteTopic copy = new RemoteTopic(topic, SinkFixture.COPY, origin.getTopicId(), 1, 1_000, true);
 
-        assertThat(CopySettings.create(copy, true, false, StartPosition.EARLIEST, AdoptionChoice.WAIT, false)
+        assertThat(CopySettings.create(copy, true, false, StartPosition.EARLIEST, AdoptionChoice.WAIT)
                         .retentionMs())
                 .isEqualTo(Long.MAX_VALUE);
     }

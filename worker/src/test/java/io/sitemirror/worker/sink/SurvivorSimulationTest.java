@@ -1,8 +1,6 @@
 package io.sitemirror.worker.sink;
 
-import static io.sitemirror.testing.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sitemirror.worker.testing.Seeds;
@@ -13,8 +11,6 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class SurvivorSimulationTest {
     @Test
@@ -25,29 +21,6 @@ class SurvivorSimulationTest {
     @Test
     void survivorsConvergeThroughRepeatedUncleanElections() {
         runSeeds(60, SurvivorSimulation::runUncleanElections);
-    }
-
-    @Test
-    void survivorsAppendWhatTheyHavePassedUnanswered() {
-        runSeeds(20, SurvivorSimulation::runUnansweredGaps);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"108, has appended what it had passed", "311, is skipped", "339, incidents of partition"})
-    void survivorsMissNoRecordAfterUnansweredGaps(long seed, String violation) {
-        expectFailure("passed-gap-is-not-appended", violation, () -> {
-            try (SurvivorSimulation simulation = new SurvivorSimulation(new Random(new Random(seed).nextLong()))) {
-                simulation.runUnansweredGaps();
-            }
-        });
-    }
-
-    /** In this seed, a lost tail returns to the origin while a copy appends it late. */
-    @Test
-    void copyRepeatsNoLateRecordThatTheOriginHasAgain() {
-        try (SurvivorSimulation simulation = new SurvivorSimulation(new Random(new Random(500_514).nextLong()))) {
-            assertThatCode(simulation::runUncleanElections).doesNotThrowAnyException();
-        }
     }
 
     private static void runSeeds(int seedCount, Consumer<SurvivorSimulation> episodes) {

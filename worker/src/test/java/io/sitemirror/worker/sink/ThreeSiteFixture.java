@@ -16,7 +16,6 @@ import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.link.ConnectionHandler;
 import io.sitemirror.worker.link.Service;
 import io.sitemirror.worker.link.Transport;
-import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.offsetsync.OriginHistories;
 import io.sitemirror.worker.offsetsync.SimulatedOffsetSyncs;
 import io.sitemirror.worker.proto.FeedEvent;
@@ -149,8 +148,7 @@ final class ThreeSiteFixture implements AutoCloseable {
             Transport transport,
             LinkFeed feed,
             SourceServer server,
-            SinkTask sink,
-            OffsetTranslator translator) {}
+            SinkTask sink) {}
 
     final class Site {
         final String name;
@@ -356,7 +354,7 @@ final class ThreeSiteFixture implements AutoCloseable {
                         problems);
                 sink = new SinkTask(name, context, config, catalog);
             }
-            workers[index] = new Worker(process, membership, transport, feed, server, sink, syncs.translator);
+            workers[index] = new Worker(process, membership, transport, feed, server, sink);
         }
 
         /** Also frees the worker's native zstd contexts. Its sink is not closed, so it stores no final offset map. */
@@ -367,10 +365,6 @@ final class ThreeSiteFixture implements AutoCloseable {
             worker.feed().close();
             advanceMillis(0);
             worker.process().kill();
-            // The workers share one registry, to which the running ones report this problem again.
-            problems.getProblems().stream()
-                    .filter(problem -> problem.kind().equals(LongerCopyReporter.LONGER_COPY_AT_PEER))
-                    .forEach(problem -> problems.clear(problem.kind(), problem.subject()));
         }
     }
 }

@@ -38,7 +38,7 @@ public record CopyLayout(List<Section> sections) {
         for (int index = segments.size() - 1; index >= 0; index--) {
             Segment segment = segments.get(index);
             boolean last = index == segments.size() - 1;
-            boolean current = segment.start().topicId().equals(originTopicId) && !segment.late();
+            boolean current = segment.start().topicId().equals(originTopicId);
             long originEndOffset =
                     last ? Long.MAX_VALUE : map.getSegmentEnd(index).offset();
             sections.add(

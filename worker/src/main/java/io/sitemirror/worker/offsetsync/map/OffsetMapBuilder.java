@@ -68,17 +68,7 @@ public final class OffsetMapBuilder {
     }
 
     public void startSegment(OriginPosition start) {
-        startSegment(start, false);
-    }
-
-    /** See {@link Segment#late}. */
-    public void startSegment(OriginPosition start, boolean late) {
-        addSegment(new Segment(
-                copyEndOffset,
-                start,
-                new LogPosition(originEndLeaderEpoch, originEndOffset),
-                HistoryEntry.NO_ID,
-                late));
+        addSegment(new Segment(copyEndOffset, start, new LogPosition(originEndLeaderEpoch, originEndOffset)));
         ranges.closeRange();
         originEndLeaderEpoch = start.leaderEpoch();
         originEndOffset = start.offset();
@@ -158,7 +148,7 @@ public final class OffsetMapBuilder {
             if (copyEndOffset <= segment.copyOffset()
                     && segment.copyOffset() <= copyOffset
                     && startsSegment(header, segment)) {
-                startSegment(segment.start(), segment.late());
+                startSegment(segment.start());
                 setHistoryId(segment.historyId());
             }
         }
@@ -175,7 +165,7 @@ public final class OffsetMapBuilder {
                     && segments.stream()
                             .noneMatch(known -> known.copyOffset() >= recordsEndOffset
                                     && known.start().equals(segment.start()))) {
-                startSegment(segment.start(), segment.late());
+                startSegment(segment.start());
                 setHistoryId(segment.historyId());
             }
         }

@@ -13,19 +13,14 @@ import io.sitemirror.worker.proto.StoredSyncSegment;
  * @param previousEnd the origin position at which the preceding segment ended
  * @param historyId the ID whose chain has the segment's records, or {@link HistoryEntry#NO_ID}. That of the last segment
  *     follows the origin's head.
- * @param late whether the copy had passed these records, and appended them after later ones
  */
-public record Segment(long copyOffset, OriginPosition start, LogPosition previousEnd, long historyId, boolean late) {
-    public Segment(long copyOffset, OriginPosition start, LogPosition previousEnd, long historyId) {
-        this(copyOffset, start, previousEnd, historyId, false);
-    }
-
+public record Segment(long copyOffset, OriginPosition start, LogPosition previousEnd, long historyId) {
     public Segment(long copyOffset, OriginPosition start, LogPosition previousEnd) {
         this(copyOffset, start, previousEnd, HistoryEntry.NO_ID);
     }
 
     public Segment withHistoryId(long id) {
-        return new Segment(copyOffset, start, previousEnd, id, late);
+        return new Segment(copyOffset, start, previousEnd, id);
     }
 
     /** Returns whether {@code other} differs at most in its history ID. */
@@ -41,8 +36,7 @@ public record Segment(long copyOffset, OriginPosition start, LogPosition previou
                         stored.getStartLeaderEpoch(),
                         stored.getStartOffset()),
                 new LogPosition(stored.getPreviousEndLeaderEpoch(), stored.getPreviousEndOffset()),
-                stored.getHistoryId(),
-                stored.getLate());
+                stored.getHistoryId());
     }
 
     public StoredSyncSegment toProto() {
@@ -54,7 +48,6 @@ public record Segment(long copyOffset, OriginPosition start, LogPosition previou
                 .setPreviousEndLeaderEpoch(previousEnd.leaderEpoch())
                 .setPreviousEndOffset(previousEnd.offset())
                 .setHistoryId(historyId)
-                .setLate(late)
                 .build();
     }
 }

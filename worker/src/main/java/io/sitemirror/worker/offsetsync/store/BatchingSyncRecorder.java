@@ -427,24 +427,11 @@ public final class BatchingSyncRecorder implements SyncRecorder {
 
         @Override
         public void recordStart(OriginPosition position) {
-            startSegment(position, false);
-        }
-
-        @Override
-        public void recordLateStart(OriginPosition position) {
-            startSegment(position, true);
-        }
-
-        private void startSegment(OriginPosition position, boolean late) {
             OriginPosition end = builder.getOriginEnd();
             if (!position.equals(end)) {
-                builder.startSegment(position, late);
+                builder.startSegment(position);
                 OffsetMap map = writeSnapshot();
-                // Headers show a new topic, but not that its records are late, or continue after late ones.
-                if (end != null
-                        && (end.topicId().equals(position.topicId())
-                                || late
-                                || map.segments().get(map.segments().size() - 2).late())) {
+                if (end != null && end.topicId().equals(position.topicId())) {
                     awaitGap(map, builder.getCopyEndOffset());
                 }
             }

@@ -143,14 +143,6 @@ public final class PartitionProblems {
                 "Run `sitemirror check` at the origin site and correct its durability settings.");
     }
 
-    public void reportLateRecords(OriginPosition start, OriginPosition previous) {
-        reportIncident(
-                ORIGIN_DIVERGED,
-                "The origin lost its records from offset %d of topic ID %s on, and the copy had passed them. Another site has sent them late, so they follow origin offset %d of topic ID %s."
-                        .formatted(start.offset(), start.topicId(), previous.offset() - 1, previous.topicId()),
-                "None is needed, unless consumers depend on the order of those records.");
-    }
-
     public void reportUnverifiedOffsets(long firstOffset, long endOffset) {
         reportIncident(
                 ORIGIN_UNVERIFIED,

@@ -1,0 +1,108 @@
+package io.sitemirror.worker.sink;
+
+import static io.sitemirror.testing.KnownBug.expectFailure;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sitemirror.worker.sink.ThreeSiteFixture.Site;
+import io.sitemirror.worker.status.Incident;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Harbor has passed records that the origin has lost while East, which holds them, was unreachable. */
+class PassedGapTest {
+    private enum Loss {
+        /** The origin loses 5 to 11, and Harbor has 0 to 2. */
+        TAIL_AFTER_THE_COPY(3),
+        /** Harbor has 0 to 7. */
+        PARTLY_COPIED_TAIL(8),
+        PARTLY_COPIED_TOPIC(3),
+        UNKNOWN_TOPIC(0);
+
+        final int copiedCount;
+
+        Loss(int copiedCount) {
+            this.copiedCount = copiedCount;
+        }
+    }
+
+    private static final int LOST_END = 12;
+
+    private final ThreeSiteFixture sites = new ThreeSiteFixture(new Random(1), 1, "delete", true);
+    private final OriginHistoryModel partition = new OriginHistoryModel(sites, 0);
+
+    @AfterEach
+    void closeSites() {
+        sites.close();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void copyGetsThePassedRecordsWhenTheirHolderReturns(Loss loss) {
+        passRecords(loss, 2);
+        sites.network.healAll();
+        sites.advanceMillis(40_000);
+
+        assertThat(sites.harbor.getProblemKinds()).contains(Incident.RECORDS_ONLY_AT_PEER);
+        expectFailure(
+                "passed-gap-is-not-appended",
+                "[harbor]",
+                () -> assertThat(partition.getCopiedNumbers(sites.harbor))
+                        .as("harbor")
+                        .hasSize(partition.getRecordCount()));
+    }
+
+    /** Harbor had no answer at its start, and only its former owner knew that. */
+    @Test
+    void newOwnerAuditsACopyThatHasStartedUnanswered() {
+        try (ThreeSiteFixture unidentified = new ThreeSiteFixture(new Random(1), 1, "delete", false)) {
+            OriginHistoryModel model = new OriginHistoryModel(unidentified, 0);
+            unidentified.isolate(unidentified.harbor);
+            model.appendRecords(3);
+            unidentified.advanceMillis(5_000);
+            unidentified.isolate(unidentified.east);
+            unidentified.createOriginTopic();
+            model.startNewTopic();
+            List.of(unidentified.east, unidentified.harbor).forEach(Site::receiveTopicList);
+            model.appendRecords(1);
+            unidentified.heal(unidentified.north, unidentified.harbor);
+            unidentified.advanceMillis(20_000);
+            unidentified.harbor.restartWorkers();
+            unidentified.network.healAll();
+            unidentified.advanceMillis(40_000);
+
+            assertThat(unidentified.harbor.getProblemKinds()).contains(Incident.RECORDS_ONLY_AT_PEER);
+        }
+    }
+
+    private void passRecords(Loss loss, int replacementCount) {
+        appendRecords(loss.copiedCount);
+        sites.advanceMillis(loss.copiedCount == 0 ? 0 : 5_000);
+        sites.isolate(sites.harbor);
+        sites.advanceMillis(4_000);
+        appendRecords(LOST_END - loss.copiedCount);
+        sites.advanceMillis(15_000);
+        sites.isolate(sites.east);
+        if (loss == Loss.TAIL_AFTER_THE_COPY || loss == Loss.PARTLY_COPIED_TAIL) {
+            partition.loseTail(5, false);
+        } else {
+            sites.createOriginTopic();
+            partition.startNewTopic();
+            List.of(sites.east, sites.harbor).forEach(Site::receiveTopicList);
+        }
+        appendRecords(replacementCount);
+        sites.heal(sites.north, sites.harbor);
+        sites.advanceMillis(20_000);
+        assertThat(partition.getCopiedNumbers(sites.harbor))
+                .endsWith(LOST_END + replacementCount - 1)
+                .doesNotContain(LOST_END - 1);
+    }
+
+    private void appendRecords(int count) {
+        IntStream.range(0, count).forEach(index -> partition.appendRecords(1));
+    }
+}
