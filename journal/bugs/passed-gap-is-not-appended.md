@@ -6,6 +6,7 @@ Open. **Found by** simulations.
 
 **Cause.** The records could only follow newer ones. [That attempt](../late-copies.md) lost live values in compacted topics, and was undone.
 
-**Further cases.** With the attempt, seed 339 of its simulation of unanswered gaps lacked eight records without a report, and seed 311 skipped one. Both had a compacted topic, so nothing was appended late. Neither is traced, and whether 0.3.0 fails them is unknown. The simulation is `SurvivorSimulation.runUnansweredGaps` of `6292d23a`.
+**Further cases.** In seeds 339, 424 and 889 of the first 1,500 of `SurvivorSimulation.runUnansweredGaps`, a copy lacks records and reports only `origin_diverged`.
+At `6292d23a`, seed 311 skipped a record in a compacted topic, to which nothing is appended late. Other timing now hides that; it was not fixed. None is traced, and whether 0.3.0 fails them is unknown.
 
-**Test.** The last assertion of `PassedGapTest.copyGetsThePassedRecordsWhenTheirHolderReturns` is expected to fail.
+**Tests.** The last assertion of `PassedGapTest.copyGetsThePassedRecordsWhenTheirHolderReturns` is expected to fail, and so are those three seeds in `SurvivorSimulationTest`.

@@ -23,6 +23,7 @@ final class SurvivorSimulation implements AutoCloseable {
     private static final int PARTITION_COUNT = 2;
     private static final int EPISODE_COUNT = 3;
     private static final int ELECTION_EPISODE_COUNT = 4;
+    private static final int UNANSWERED_EPISODE_COUNT = 2;
     private static final long CONVERGENCE_TIMEOUT_MS = 90_000;
     private static final long CUT_DURATION_MS = 30_000;
     private static final long MAX_RETURN_DELAY_NANOS = 2_000_000_000L;
@@ -38,6 +39,8 @@ final class SurvivorSimulation implements AutoCloseable {
     private static final List<Outcome> ELECTION_OUTCOMES = List.of(
             Outcome.STAYS_DARK, Outcome.LOST_TAIL, Outcome.TAIL_RETURNS, Outcome.TAIL_RETURNS, Outcome.TAIL_RETURNS);
 
+    private static final List<Outcome> UNANSWERED_OUTCOMES =
+            List.of(Outcome.LOST_TAIL, Outcome.RESTORED, Outcome.RECREATED);
     private static final List<String> LOSS_KINDS = List.of(
             RECORDS_ONLY_AT_PEER, FORMER_TOPIC_UNFINISHED, "offsets_deleted", LongerCopyReporter.LONGER_COPY_AT_PEER);
 
@@ -107,6 +110,29 @@ final class SurvivorSimulation implements AutoCloseable {
                 episode -> episode == 0
                         ? Outcome.LOST_TAIL
                         : ELECTION_OUTCOMES.get(random.nextInt(ELECTION_OUTCOMES.size())));
+    }
+
+    /** In each episode, one survivor passes what the origin has lost while no site reaches the other one. */
+    void runUnansweredGaps() {
+        trace("compacted=" + compacted + ", assignsHistoryIds=" + assignsHistoryIds);
+        sites.advanceMillis(random.nextInt(2) * 2_000L);
+        for (int episode = 0; episode < UNANSWERED_EPISODE_COUNT; episode++) {
+            createLag();
+            sites.isolate(sites.north);
+            sites.cut(sites.east, sites.harbor);
+            sites.advanceMillis(5_000);
+            Site reached = survivors.get(random.nextInt(2));
+            Outcome outcome = UNANSWERED_OUTCOMES.get(random.nextInt(UNANSWERED_OUTCOMES.size()));
+            trace("origin is " + outcome);
+            returnOrigin(outcome, List.of(reached));
+            sites.advanceMillis(10_000);
+            healSurvivors();
+            sites.heal(sites.north, getPeer(reached));
+            getPeer(reached).receiveTopicList();
+            runSteps(random.nextInt(120), true, false);
+            endFaults();
+            waitForConvergence(true);
+        }
     }
 
     private void runEpisodes(int episodeCount, IntFunction<Outcome> outcomes) {

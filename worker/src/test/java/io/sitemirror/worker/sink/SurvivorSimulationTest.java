@@ -1,5 +1,6 @@
 package io.sitemirror.worker.sink;
 
+import static io.sitemirror.testing.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +12,8 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SurvivorSimulationTest {
     @Test
@@ -21,6 +24,21 @@ class SurvivorSimulationTest {
     @Test
     void survivorsConvergeThroughRepeatedUncleanElections() {
         runSeeds(60, SurvivorSimulation::runUncleanElections);
+    }
+
+    @Test
+    void survivorsReportWhatTheyHavePassedUnanswered() {
+        runSeeds(20, SurvivorSimulation::runUnansweredGaps);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {339, 424, 889})
+    void survivorsReportEveryMissAfterUnansweredGaps(long seed) {
+        expectFailure("passed-gap-is-not-appended", "incidents of partition", () -> {
+            try (SurvivorSimulation simulation = new SurvivorSimulation(new Random(new Random(seed).nextLong()))) {
+                simulation.runUnansweredGaps();
+            }
+        });
     }
 
     private static void runSeeds(int seedCount, Consumer<SurvivorSimulation> episodes) {
