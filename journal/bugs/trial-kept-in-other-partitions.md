@@ -8,6 +8,7 @@
 
 **Fix.** The override covers every partition in which the trial's site has a current commit. Where production's offset is intact, it wins. Where a translation has replaced it since the trial began, the furthest checkpoint of another site wins, or else the log start.
 While members may still discover a new topic, for 315 s, it keeps its seed instead of taking a later run's position.
+That run must read one of the members' topics, or another origin of one. Without this condition, a group that reads different topics at two sites got no position in a new topic for 315 s, which `GroupMovesIT` showed.
 
 **Cost.** Where production has only had the trial site's earlier checkpoint, which the trial has replaced, it repeats from its own last commit or the log start.
 An aborted move is such a trial.

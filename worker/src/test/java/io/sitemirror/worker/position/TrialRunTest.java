@@ -237,6 +237,20 @@ class TrialRunTest extends TwoPartitionScenario {
         assertThat(fetchNewTopicPosition(north)).isEqualTo(50);
     }
 
+    @Test
+    void runThatReadsOnlyAnotherTopicIsNoTrial() {
+        joinGroup(north);
+        runProduction(2);
+        mesh.sites.forEach(site -> SeedingTest.addCopies(site, "audit"));
+        east.coordinator.setSubscribedTopics(GROUP, List.of(NEW_TOPIC.topic()));
+        east.coordinator.commitOffset(
+                GROUP, NEW_TOPIC, new OffsetAndMetadata(50 + east.getShift("harbor"), Optional.of(0), ""));
+
+        mesh.advanceSeconds(5);
+
+        assertThat(fetchNewTopicPosition(north)).isEqualTo(50);
+    }
+
     private void runTrialInNewTopic(long busyPosition) {
         east.coordinator.setSubscribedTopics(GROUP, List.of("north.orders", NEW_TOPIC.topic()));
         commitPosition(east, BUSY, busyPosition);

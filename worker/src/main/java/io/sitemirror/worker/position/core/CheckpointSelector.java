@@ -81,11 +81,12 @@ final class CheckpointSelector {
         return ignoresVersions;
     }
 
-    /** Returns whether a current checkpoint is a commit of a site whose last run began after this site's. */
-    boolean followsLaterRun() {
+    /** Returns the sites that have a current commit, and whose last run began after this site's. */
+    List<String> listLaterRunSites() {
         return candidates.stream()
-                .anyMatch(
-                        candidate -> !candidate.version().seed() && group.facts.hasLaterRun(candidate.getSite(), site));
+                .filter(candidate -> !candidate.version().seed() && group.facts.hasLaterRun(candidate.getSite(), site))
+                .map(Checkpoint::getSite)
+                .toList();
     }
 
     /**

@@ -7,6 +7,7 @@ import io.sitemirror.worker.position.core.Position.Flag;
 import java.util.Comparator;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
@@ -75,7 +76,9 @@ public final class OffsetPlanner {
                 }
             }
         }
-        boolean awaitsDiscovery = mayBeUndiscovered(group, position, log) && selector.followsLaterRun();
+        boolean awaitsDiscovery = mayBeUndiscovered(group, position, log)
+                && selector.listLaterRunSites().stream()
+                        .anyMatch(other -> sharesSubscription(group, position, other, log));
         if (!mayWrite(group, index, log) || (awaitsDiscovery && position.hasOffset())) {
             return createActivityWait(group, index, log, source);
         }
@@ -131,6 +134,24 @@ public final class OffsetPlanner {
                 && log.getCurrentTimeMs() >= group.local.membersUnconfirmedUntilMs
                 && position.getReachedOffset() == Position.NO_OFFSET
                 && log.getCreationTimeMs() > log.getCurrentTimeMs() - SeedSelector.MAX_DISCOVERY_TIME_MS;
+    }
+
+    /**
+     * Returns whether the run at {@code otherSite} reads one of the members' topics, or another origin of one. Otherwise it is no
+     * trial of their application.
+     */
+    private static boolean sharesSubscription(Group group, Position position, String otherSite, LogView log) {
+        Set<String> memberTopics = group.local.memberTopics;
+        TopicView topic = log.findTopic();
+        String originName = topic == null ? position.partition.topic() : topic.originName();
+        return memberTopics.stream().anyMatch(name -> name.equals(originName) || name.endsWith("." + originName))
+                || IntStream.range(0, group.getIndexLimit())
+                        .filter(index -> group.hasPosition(index)
+                                && memberTopics.contains(
+                                        group.getPartition(index).topic()))
+                        .mapToObj(group::readPosition)
+                        .anyMatch(other -> other.listVersions().stream()
+                                .anyMatch(version -> version.site().equals(otherSite)));
     }
 
     /**
