@@ -37,6 +37,7 @@ Each file records one design decision: the problem, every option with its number
 - [Power loss of a whole site](power-loss.md)
 - [Copying from a peer](peer-copies.md)
 - [Lost tails that a copy has passed](passed-gap-audit.md)
+- [Appending a passed lost tail late](late-copies.md)
 - [Crossing a link once](link-relay.md)
 - [A loss stays until it is acknowledged](incidents.md)
 
@@ -63,6 +64,7 @@ Each file records one design decision: the problem, every option with its number
 - [Ordering positions, and the conflict rule](position-conflicts.md)
 - [Skipped records and lost rewinds](position-skips.md)
 - [A trial under the production group's ID](position-trials.md)
+- [Decisions that hold for a whole group](group-decisions.md)
 - [Seeding only the groups that a new topic concerns](position-seeding.md)
 - [One verdict for a group's move, and commands that state intent](position-verdict.md)
 - [What exit 0 of `failover` means](failover-verdict.md)
@@ -167,3 +169,4 @@ Each file records one design decision: the problem, every option with its number
 - [Whether the tests can fail](test-audit.md)
 - [Tests that changed after a failure](test-changes.md)
 - [Review of test changes](test-change-review.md)
+- [Review of test changes after 0.3.0](test-change-review-after-0.3.0.md)
