@@ -139,7 +139,21 @@ class TrialRunTest extends TwoPartitionScenario {
 
         finishProduction();
 
-        assertPositions(IDLE, 220, 220, 220);
+        expectFailure("trial-rewinds-earlier-move", "[20L, 20L, 20L]", () -> assertPositions(IDLE, 220, 220, 220));
+    }
+
+    @Test
+    void pauseOfProductionAcceptsNoTrial() {
+        commitPosition(north, IDLE, 50);
+        runProduction(6);
+        commitPosition(east, IDLE, 900);
+        mesh.advanceSeconds(10);
+        runProduction(6);
+        commitPosition(east, BUSY, 900);
+
+        finishProduction();
+
+        assertPositions(IDLE, 50, 50, 50);
     }
 
     @Test

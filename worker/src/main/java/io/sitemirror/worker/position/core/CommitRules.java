@@ -185,8 +185,6 @@ final class CommitRules {
         if (group.facts.isOutlasted(update.site)
                 || (local.movedAway && local.memberTopics.isEmpty() && !continuesRun)) {
             group.facts = group.facts.startRun(update.site);
-        } else if (local.movedAway && local.memberTopics.isEmpty()) {
-            OverlapRules.recordFailback(update, position, commit);
         }
         local.hasRemovals = false;
         local.membersUnconfirmedUntilMs = 0;

@@ -44,7 +44,7 @@ public final class LocalFacts {
     /** Whether an operator has moved the group to this protected site, and it has run at no site since. */
     public boolean moveAccepted;
 
-    /** The first offset in {@code __consumer_offsets} after another site began a later run than this one, or after a failback from it, or 0. */
+    /** The first offset in {@code __consumer_offsets} after another site began a later run than this one, or 0. */
     public long laterRunRecordOffset;
 
     public @Nullable OverriddenRewind overriddenRewind;

@@ -72,7 +72,9 @@ final class OverlapRules {
                 && group.facts.hasLaterRun(update.site, advance.getSite())
                 && ImportRules.mayBeFurther(own.progress(), advance.progress())
                 && !isReset(group, position, own, advance)
-                && !hasRunningClient(group, timeMs)) {
+                && IntStream.range(0, group.getIndexLimit())
+                        .noneMatch(index ->
+                                group.hasPosition(index) && OffsetPlanner.hasRunningClient(group, index, timeMs))) {
             group.facts = group.facts.markOutlasted(update.site);
         }
     }
@@ -90,24 +92,6 @@ final class OverlapRules {
                     .mapToLong(index -> group.getRecordOffset(index) + 1)
                     .reduce(0, Math::max);
         }
-    }
-
-    /**
-     * A consumer without a membership that commits after a pause in all partitions has returned from the later run. The
-     * translations before {@code commit} are its start, and belong to no subsequent trial.
-     */
-    static void recordFailback(GroupUpdate update, Position position, GroupEvent.Committed commit) {
-        Group group = update.group;
-        if (update.local.laterRunRecordOffset != 0
-                && !CommitRules.hasRecentCommit(position.lastCommitTimeMs, update.settings, commit.timeMs())
-                && !hasRunningClient(group, commit.timeMs())) {
-            update.local.laterRunRecordOffset = commit.recordOffset();
-        }
-    }
-
-    private static boolean hasRunningClient(Group group, long timeMs) {
-        return IntStream.range(0, group.getIndexLimit())
-                .anyMatch(index -> group.hasPosition(index) && OffsetPlanner.hasRunningClient(group, index, timeMs));
     }
 
     /** Returns whether {@code own} has a rewind that {@code other} lacks, and that a consumer's first commit does not explain. */
