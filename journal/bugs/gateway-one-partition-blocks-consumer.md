@@ -16,4 +16,7 @@ A leaderless partition still blocks if its offset has no leader epoch or is in a
 
 **Test.** `PartitionIsolationTest`, and two cases of `GatewayStartTest`.
 
-**Cost.** An advance in a partition without a leader cannot be committed until the leader returns. The first fix acknowledged it without storing it, which an independent model's test reported as a false success. The queries have new fields, and workers of the previous release block as before.
+**Cost.** An advance in a partition without a leader cannot be committed until the leader returns. The first fix acknowledged it without storing it, which an independent model's test reported as a false success.
+A further independent test showed the cost: a Java member retries its automatic commit before it rejoins, and reads no partition meanwhile. A delay was preferred to the false success.
+An origin's offset could be stored without a lookup, which was not tried; `advanceInALeaderlessPartitionIsStored` is expected to fail.
+ The queries have new fields, and workers of the previous release block as before.

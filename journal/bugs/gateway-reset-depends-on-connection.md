@@ -21,3 +21,5 @@ Storing each such reset at all sites, as `PendingResets` does, was not built: a 
 
 **A regression of the fix,** found by an independent model's test: after `committed()`, a running member got the log start as the end.
 A member that has already started on its connection and fetches in range is now left alone (`DeletedPositionTest.runningMemberThatLooksAtItsDeletedCommitGetsTheLogEnd`).
+That at first included an earlier generation. A further independent test showed that a Sarama member which kept its partition in a rebalance then skipped all 50 retained records.
+JoinGroup now ends each start (`memberThatKeepsItsPartitionInARebalanceGetsTheLogStart` failed before). A cooperative member's first `committed()` after a rebalance therefore still gives the log start as the end.

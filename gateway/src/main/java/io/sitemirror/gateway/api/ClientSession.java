@@ -34,6 +34,7 @@ import org.apache.kafka.common.protocol.ApiMessage;
 
 /** Dispatches the requests of one client connection. Until the broker has accepted the client, it relays only SASL. */
 public final class ClientSession implements RequestHandler {
+    private final SessionPositions positions = new SessionPositions();
     private final SessionContext context;
     private final MetadataHandler metadata;
     private final FetchHandler fetches;
@@ -54,7 +55,6 @@ public final class ClientSession implements RequestHandler {
         Set<TopicPartition> outOfRangePartitions = new HashSet<>();
         fetches = new FetchHandler(context, access, outOfRangePartitions);
         offsetLists = new ListOffsetsHandler(context, access, outOfRangePartitions);
-        SessionPositions positions = new SessionPositions();
         Handover handover = new Handover(context);
         commits = new OffsetCommitHandler(context, metadata, access, positions, handover);
         offsetFetches = new OffsetFetchHandler(context, access, positions, handover);
@@ -128,7 +128,10 @@ public final class ClientSession implements RequestHandler {
             case LIST_OFFSETS -> offsetLists.listOffsets(request, (ListOffsetsRequestData) body);
             case OFFSET_COMMIT -> commits.commitOffsets(request, (OffsetCommitRequestData) body);
             case OFFSET_FETCH -> offsetFetches.fetchOffsets(request, (OffsetFetchRequestData) body);
-            case JOIN_GROUP -> classicGroups.joinGroup(request, (JoinGroupRequestData) body);
+            case JOIN_GROUP -> {
+                positions.startGeneration();
+                yield classicGroups.joinGroup(request, (JoinGroupRequestData) body);
+            }
             case SYNC_GROUP -> classicGroups.syncGroup(request, (SyncGroupRequestData) body);
             case CONSUMER_GROUP_HEARTBEAT ->
                 consumerGroups.sendHeartbeat(request, (ConsumerGroupHeartbeatRequestData) body);

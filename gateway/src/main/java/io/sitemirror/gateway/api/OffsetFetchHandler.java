@@ -177,9 +177,9 @@ final class OffsetFetchHandler {
             return logStarts;
         }
 
-        /** A member that has started earlier and fetches in range only looks at its commit, and resets nothing. */
+        /** A member that has started in this generation and fetches in range only looks at its commit, and resets nothing. */
         private boolean isReading(TopicPartition partition, PartitionLog log) {
-            return positions.findEntry(body.groupId(), partition) != null
+            return positions.hasStarted(body.groupId(), partition)
                     && context.site()
                             .clientPositions()
                             .isInRange(

@@ -2,7 +2,9 @@ package io.sitemirror.gateway.api;
 
 import io.sitemirror.gateway.numbering.VirtualOffsets;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +35,17 @@ final class SessionPositions {
     }
 
     private final Map<TopicPartition, Entry> entries = new HashMap<>();
+    private final Set<TopicPartition> startedPartitions = new HashSet<>();
     private String groupId = "";
+
+    /** Returns whether OffsetFetch has answered for {@code partition} since the connection's last JoinGroup. */
+    boolean hasStarted(String queriedGroupId, TopicPartition partition) {
+        return groupId.equals(queriedGroupId) && startedPartitions.contains(partition);
+    }
+
+    void startGeneration() {
+        startedPartitions.clear();
+    }
 
     /** {@code partition} is virtual. */
     @Nullable
@@ -44,6 +56,7 @@ final class SessionPositions {
     void removeEntry(String entryGroupId, TopicPartition partition) {
         if (groupId.equals(entryGroupId)) {
             entries.remove(partition);
+            startedPartitions.remove(partition);
         }
     }
 
@@ -52,6 +65,10 @@ final class SessionPositions {
         if (!groupId.equals(entryGroupId)) {
             groupId = entryGroupId;
             entries.clear();
+            startedPartitions.clear();
+        }
+        if (entry.queried()) {
+            startedPartitions.add(partition);
         }
         entries.put(partition, entry);
     }

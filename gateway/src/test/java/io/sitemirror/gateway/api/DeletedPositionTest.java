@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.junit.jupiter.api.BeforeEach;
@@ -69,6 +70,25 @@ class DeletedPositionTest extends GroupScenario {
         fetchCommit(ORIGIN_PARTITION);
 
         assertThat(listLatestOffset()).isEqualTo(LOG_END);
+    }
+
+    /** Sarama keeps its fetch connection, and starts at the group's offset in each generation. */
+    @Test
+    void memberThatKeepsItsPartitionInARebalanceGetsTheLogStart() throws Exception {
+        site.storeOriginOffset(2, 0);
+        callSession(session, new HeartbeatRequestData().setGroupId("billing").setMemberId("member"), 3);
+        fetchCommit(ORIGIN_PARTITION);
+        fetchRecords(reader, LOG_START);
+        callSession(
+                session,
+                new JoinGroupRequestData()
+                        .setGroupId("billing")
+                        .setMemberId("member")
+                        .setProtocolType("consumer"),
+                5);
+        fetchCommit(ORIGIN_PARTITION);
+
+        assertThat(listLatestOffset()).isEqualTo(LOG_START);
     }
 
     @Test

@@ -45,6 +45,20 @@ class PartitionIsolationTest extends GroupScenario {
         assertThat(fetchCommit(ORIGIN_PARTITION).committedOffset()).isEqualTo(VirtualOffsets.BEGINNING);
     }
 
+    /** A Java member retries this commit before it rejoins, and reads no partition meanwhile. */
+    @Test
+    void advanceInALeaderlessPartitionIsStored() throws Exception {
+        site.storeOriginOffset(4, 0);
+        removeLeader();
+
+        Errors error = commitAsMember(ORIGIN_PARTITION, toPosition(5));
+
+        expectFailure("gateway-one-partition-blocks-consumer", "COORDINATOR_LOAD_IN_PROGRESS", () -> {
+            assertThat(error).isEqualTo(Errors.NONE);
+            assertThat(site.getOriginOffset()).isEqualTo(5);
+        });
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void onlyAnUnchangedCommitInALeaderlessPartitionSucceeds(boolean queries) throws Exception {
