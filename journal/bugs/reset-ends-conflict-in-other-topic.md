@@ -12,3 +12,6 @@ The site's own position, as with `failover`, was rejected on paper: the operator
 **Cost.** The further participant repeats records in those partitions.
 
 **Tests.** `GroupConflictTest.resetThatEndsTheConflictRaisesNoOtherPartition` failed before, at each site. `forwardResetOfAllPartitionsEndsTheConflictInAnyOrder` is its twin.
+
+**What remains.** An independent test of the fix showed the same skip where the resetting site has rewound the other partition during the conflict, or its topic was recreated. The local offset then takes the place of the lowest.
+No fix was tried. `GroupConflictTest.resetThatEndsTheConflictRaisesNoPartitionThatItsSiteHasRewound` is expected to fail.

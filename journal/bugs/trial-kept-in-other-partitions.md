@@ -17,3 +17,6 @@ An aborted move is such a trial.
 So it does in an idle partition whose trial checkpoint arrives after the override. No fix was tried for either. In `TrialRunTest`, `caughtUpProductionThatRestartsBeforeItDiscoversATopicFindsItsLogStart` and `checkpointThatArrivesAfterTheOverrideIsDiscarded` are expected to fail.
 
 **Tests.** `TrialRunTest`, and the episode `TRIAL` of `GroupDecisionSimulationTest`. `caughtUpProductionThatRestartsBeforeItDiscoversATopicFindsItsLogStart` is expected to fail.
+
+**A trial that commits only in the new topic** is taken for such a group, and production skips what it has read; an independent test showed that in 10 of 10 runs. Without the condition it does not, but `GroupMovesIT` requires the position in the same history.
+Exporting each site's subscription would separate the two if the trial subscribes to production's topics, which was not tried. `productionThatDiscoversTheOnlyTopicOfATrialFindsItsLogStart` is expected to fail.

@@ -90,6 +90,22 @@ class GroupConflictTest extends TwoPartitionScenario {
         assertPositions(IDLE, 700, 700, 700);
     }
 
+    @Test
+    void resetThatEndsTheConflictRaisesNoPartitionThatItsSiteHasRewound() {
+        commitPosition(east, IDLE, 700);
+        mesh.advanceSeconds(5);
+        commitPosition(east, IDLE, 600);
+        leaveGroup(east);
+
+        resetPosition(east, BUSY, 20);
+        mesh.advanceSeconds(10);
+
+        expectFailure(
+                "reset-ends-conflict-in-other-topic",
+                "but was: 600L",
+                () -> assertThat(fetchPosition(north, IDLE)).isEqualTo(100));
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {BUSY, IDLE})
     void forwardResetOfAllPartitionsEndsTheConflictInAnyOrder(int firstPartition) {

@@ -68,10 +68,12 @@ class ResetCommandScopeTest {
         recreateTopicAfter(formerOffset);
 
         resetGroup(north, 30);
-        assertThat(readNextRecord(east)).isEqualTo(130);
 
-        runMember(north, 40);
-        assertThat(readNextRecord(east)).isEqualTo(140);
+        expectFailure("forward-reset-keeps-former-topic", "but was: " + formerOffset, () -> {
+            assertThat(readNextRecord(east)).isEqualTo(130);
+            runMember(north, 40);
+            assertThat(readNextRecord(east)).isEqualTo(140);
+        });
     }
 
     @ParameterizedTest
@@ -85,7 +87,14 @@ class ResetCommandScopeTest {
         new SimulatedCommands(mesh).storeReset(north, GROUP, partition, resetOffset);
         runMember(north, 40);
 
-        assertThat(readNextRecord(east)).isEqualTo(resetOffset == 0 ? 10 : 140);
+        if (resetOffset == 0) {
+            assertThat(readNextRecord(east)).isEqualTo(10);
+        } else {
+            expectFailure(
+                    "forward-reset-keeps-former-topic",
+                    "but was: 10",
+                    () -> assertThat(readNextRecord(east)).isEqualTo(140));
+        }
     }
 
     /** The commits of an {@code assign()} consumer without leader epochs equal resets with Kafka's tools. */

@@ -265,6 +265,24 @@ class TrialRunTest extends TwoPartitionScenario {
         assertThat(fetchNewTopicPosition(north)).isEqualTo(50);
     }
 
+    /** Production is caught up, so the trial commits only in the new topic. */
+    @Test
+    void productionThatDiscoversTheOnlyTopicOfATrialFindsItsLogStart() {
+        joinGroup(north);
+        runProduction(2);
+        mesh.sites.forEach(site -> SeedingTest.addCopies(site, "audit"));
+        east.coordinator.setSubscribedTopics(GROUP, List.of("north.orders", NEW_TOPIC.topic()));
+        east.coordinator.commitOffset(
+                GROUP, NEW_TOPIC, new OffsetAndMetadata(50 + east.getShift("harbor"), Optional.of(0), ""));
+
+        mesh.advanceSeconds(5);
+
+        expectFailure(
+                "trial-kept-in-other-partitions",
+                "but was: 50L",
+                () -> assertThat(fetchNewTopicPosition(north)).isZero());
+    }
+
     private void runTrialInNewTopic(long busyPosition) {
         east.coordinator.setSubscribedTopics(GROUP, List.of("north.orders", NEW_TOPIC.topic()));
         commitPosition(east, BUSY, busyPosition);

@@ -20,9 +20,6 @@ final class CheckpointRules {
         boolean latest = commit.equals(pending);
         position.earlierCommit = null;
         position.pendingCommit = latest ? null : pending.toAdvance(version);
-        if (position.forwardReset == Position.ForwardReset.CONFIRMED) {
-            position.forwardReset = null;
-        }
         if (!version.equals(commit.version())) {
             position.lineage = version.lineage();
             update.requireStore(position);
@@ -57,7 +54,6 @@ final class CheckpointRules {
 
     static void discardCommit(Position position, PendingCommit commit) {
         position.earlierCommit = null;
-        position.forwardReset = null;
         if (commit.equals(position.pendingCommit)) {
             position.pendingCommit = null;
             TranslationRules.markOutdated(position);

@@ -27,9 +27,7 @@ public final class CommandRules {
 
     /** A reset that ends the group's conflict chooses no site for its other partitions, so those get the lowest position. */
     static void applyReset(GroupUpdate update, Position position, long timeMs) {
-        boolean forward = position.forwardReset != null && position.hasOffset();
         supersedeWithOffset(update, position, timeMs);
-        position.forwardReset = forward ? Position.ForwardReset.CONFIRMED : null;
         List<String> conflictSites = update.group.conflictSites;
         if (conflictSites.isEmpty()) {
             return;

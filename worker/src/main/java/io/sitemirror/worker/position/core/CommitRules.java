@@ -51,9 +51,6 @@ final class CommitRules {
         boolean resetsTranslation =
                 position.hasTranslation() && update.group.facts.traits().contains(GroupFacts.Trait.SUBSCRIBES);
         boolean foreign = isForeign(position, commit);
-        if (position.forwardReset == Position.ForwardReset.SUSPECTED) {
-            position.forwardReset = null;
-        }
         if (changed) {
             if (!position.hasOwnCommit()
                     || mayFollowRestart(
@@ -77,9 +74,6 @@ final class CommitRules {
                     version,
                     version.fallback() ? PendingCommit.Kind.ADVANCE : kind,
                     pendingOffset);
-            if (resemblesReset && kind != PendingCommit.Kind.ADVANCE && offset > position.getCommittedOffset()) {
-                position.forwardReset = Position.ForwardReset.SUSPECTED;
-            }
         }
         // Counted, a backward commit and those of another replicator would later be reclassified as new resets.
         int formerCount = offset < position.offset && position.resetCount < MAX_RESET_COUNT ? 0 : position.resetCount;
@@ -126,7 +120,6 @@ final class CommitRules {
         Lineage lineage = commit.version().lineage();
         if (previous == null || !previous.version().equals(commit.version())) {
             position.earlierCommit = null;
-            position.forwardReset = null;
         } else if (position.earlierCommit == null) {
             position.earlierCommit = previous;
         }

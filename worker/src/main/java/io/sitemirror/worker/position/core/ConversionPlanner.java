@@ -74,10 +74,6 @@ public final class ConversionPlanner {
         if (pending == null || unchecked || !topicId.equals(formerId)) {
             return new GroupEvent.TopicChecked(position.partition, topicId);
         }
-        if (position.forwardReset == Position.ForwardReset.CONFIRMED && position.earlierCommit != null) {
-            // The consumer's commits inherit what the reset has passed.
-            return convertCommit(position.earlierCommit);
-        }
         GroupEvent converted = convertCommit(pending);
         return converted != null || position.earlierCommit == null ? converted : convertCommit(position.earlierCommit);
     }

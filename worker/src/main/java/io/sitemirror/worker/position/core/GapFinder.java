@@ -65,15 +65,11 @@ final class GapFinder {
         if (previous.isEmpty()) {
             return converted;
         }
-        // A consumer of a recreated topic cannot have read the former one, so only the command passes that.
-        boolean confirmedReset =
-                position.forwardReset == Position.ForwardReset.CONFIRMED && commit.kind() != PendingCommit.Kind.ADVANCE;
-        if (confirmedReset || isForwardReset(converted, previous)) {
+        if (isForwardReset(converted, previous)) {
             // An idle consumer without a membership that has started at the log start commits like a reset.
             long logStartOffset = log.findLogStartAfterCommit();
             if (offset > logStartOffset) {
-                Progress reset = confirmedReset ? converted.passFormerTopics() : converted;
-                return logStartOffset < 0 ? null : reset;
+                return logStartOffset < 0 ? null : converted;
             }
         }
         // Between two local commits, a consumer may have read the deleted records.

@@ -82,14 +82,6 @@ public final class Position {
         RESTORED_UNDER_MEMBERS
     }
 
-    /** The evidence that an operator has reset the offset forward. */
-    enum ForwardReset {
-        /** The last commit resembles such a reset, as those of an {@code assign()} consumer without leader epochs do. */
-        SUSPECTED,
-        /** {@code reset-offsets} has confirmed that commit, which is still the pending or the earlier one. */
-        CONFIRMED
-    }
-
     public final TopicPartition partition;
 
     /** The checkpoints of all sites, as {@link Checkpoint#merge} returns them. */
@@ -151,10 +143,6 @@ public final class Position {
 
     /** Not stored. The {@link Group#getRevision revision} that must be durable before an export or a translation. */
     public int requiredRevision;
-
-    /** Not stored. Without it, the reset passes no record of a former topic. */
-    @Nullable
-    ForwardReset forwardReset;
 
     public Position(TopicPartition partition) {
         this.partition = partition;

@@ -67,11 +67,10 @@ final class PositionTable {
             @Nullable PendingCommit earlierCommit,
             @Nullable Checkpoint awaitedCheckpoint,
             @Nullable Overlap overlap,
-            Position.@Nullable ForwardReset forwardReset,
             long deletedEndOffset,
             long clampedEndOffset,
             int requiredRevision) {
-        static final Details NONE = new Details(null, null, null, null, null, null, 0, 0, 0);
+        static final Details NONE = new Details(null, null, null, null, null, 0, 0, 0);
     }
 
     private long[] values = {};
@@ -165,7 +164,6 @@ final class PositionTable {
         position.earlierCommit = details.earlierCommit;
         position.awaitedCheckpoint = details.awaitedCheckpoint;
         position.overlap = details.overlap;
-        position.forwardReset = details.forwardReset;
         position.deletedEndOffset = details.deletedEndOffset;
         position.clampedEndOffset = details.clampedEndOffset;
         position.requiredRevision = details.requiredRevision;
@@ -202,7 +200,6 @@ final class PositionTable {
                 position.earlierCommit,
                 position.awaitedCheckpoint,
                 position.overlap,
-                position.forwardReset,
                 position.deletedEndOffset,
                 position.clampedEndOffset,
                 position.requiredRevision);
@@ -313,7 +310,7 @@ final class PositionTable {
     /** Sets or, if {@code commit} is null, ends the pending commit of a row that has no other details. */
     void setPendingCommit(int index, @Nullable PendingCommit commit) {
         references[locateReference(index, DETAILS)] =
-                commit == null ? null : new Details(null, commit, null, null, null, null, 0, 0, 0);
+                commit == null ? null : new Details(null, commit, null, null, null, 0, 0, 0);
         long packed = getValue(index, PACKED);
         long converted = Position.toMask(Flag.CONVERTED);
         setValue(index, PACKED, commit == null ? packed | converted : packed & ~converted);

@@ -3,11 +3,9 @@ package io.sitemirror.worker.position.core;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.offsetsync.ConvertedCommit;
 import io.sitemirror.worker.offsetsync.OriginGap;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
-import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,24 +79,6 @@ public record Progress(
 
     Progress addPassedLosses(List<OriginGap> candidates) {
         return withGaps(toCommit().addPassedLosses(candidates).gaps());
-    }
-
-    /** Returns this progress with all records of the former incarnations, however many a copy holds, counted as read. */
-    Progress passFormerTopics() {
-        if (gaps == null) {
-            return this;
-        }
-        List<OriginGap> remaining = new ArrayList<>();
-        for (OriginGap gap : gaps) {
-            Uuid topicId = gap.start().topicId();
-            if (topicId.equals(position.topicId())) {
-                remaining.add(gap);
-            } else if (!topicId.equals(gap.end().topicId())) {
-                remaining.add(new OriginGap(
-                        new OriginPosition(topicId, OriginPosition.UNKNOWN_EPOCH, Long.MAX_VALUE), gap.end()));
-            }
-        }
-        return withGaps(List.copyOf(remaining));
     }
 
     Progress mergeOldestLosses() {

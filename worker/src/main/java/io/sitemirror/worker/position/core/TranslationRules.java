@@ -55,7 +55,6 @@ final class TranslationRules {
         position.recordOffset = translated.recordOffset();
         position.recordTimestampMs = translated.timestampMs();
         position.resetCount = 0;
-        position.forwardReset = null;
         position.pendingCommit = null;
         position.earlierCommit = null;
         position.overlap = null;

@@ -20,7 +20,7 @@
  * <p>A checkpoint also carries gaps: origin records before its position that the group has read at no site. They arise
  * when the committing site lacks a lost tail, the end of a former topic or the first records of the origin, or has
  * deleted records that the group had not read. A site that holds such records keeps the group before them until it has
- * read them, retention removes them, or a forward reset passes them. Only a reset command passes a former topic.
+ * read them, retention removes them, or a forward reset passes them. No reset passes a former topic.
  * A commit at the origin inherits the gaps that the
  * origin cannot fill. Beyond 16 gaps, the oldest losses are merged. Only a lookup of the log start that follows
  * a commit shows that it has passed no deleted record, so each one waits for that.
