@@ -24,3 +24,5 @@ because its first commit or the sites' reports end that state.
 **Fix.** A refused command changes nothing, so its own response shows `no position`. **Cost.** None.
 
 **Test.** `DeclaredSubscriptionTest.startGateNeedsADecisionWhereKafkasToolsHaveDeletedTheGroup`.
+
+**What remains.** After such a deletion at all sites, the group counts as one that has never committed, and the gate still answers 503. An independent test found that, and no fix was tried. `startGateNeedsADecisionAfterADeletionAtAllSites` is expected to fail.

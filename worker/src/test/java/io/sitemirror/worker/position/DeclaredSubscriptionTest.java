@@ -1,5 +1,6 @@
 package io.sitemirror.worker.position;
 
+import static io.sitemirror.testing.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.testing.KnownBug;
@@ -114,6 +115,20 @@ class DeclaredSubscriptionTest extends CommitScenario {
         assertThat(report.needsDecision(Set.of())).isTrue();
         assertThat(report.listReadinessFailures(Set.of(State.NO_POSITION))).isEmpty();
         assertPositions(200, -1, 200);
+    }
+
+    @Test
+    void startGateNeedsADecisionAfterADeletionAtAllSites() throws Exception {
+        runConsumer(east, ORIGIN, 200);
+        mesh.sites.forEach(this::deleteGroup);
+        mesh.advanceSeconds(30);
+
+        FailoverReport report = checkGate(GROUP, "orders");
+
+        expectFailure(
+                "gate-retries-without-end",
+                "true",
+                () -> assertThat(report.needsDecision(Set.of())).isTrue());
     }
 
     /** The consumer has assigned all three origins, and has committed only North's. */
