@@ -43,7 +43,7 @@ An earlier state of the code had another skip after two restores, in a topic wit
 On new seeds, 2 of 8,000 ordinary ones failed (403043, 403808), both with a reported miss, and 6 more missed P8 without IDs. Of 1,000 with unanswered gaps, 7 reported passed records instead of appending them.
 Of 1,000 with repeated unclean elections, 10 missed P8 without IDs, and seed 500514 repeated a late tail that had returned to the origin. The records after the return are now compared with the held ones.
 
-`LateCopyTest.noTranslationPassesAnUnreadRecord` translates every offset between such a copy and both other sites.
+`PassedGapTest.noTranslationPassesAnUnreadRecord` translates every offset between a copy with a passed gap and both other sites.
 
 ## Why it was undone
 

@@ -1,16 +1,26 @@
 package io.sitemirror.worker.sink;
 
 import static io.sitemirror.testing.KnownBug.expectFailure;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sitemirror.worker.history.HistoryPosition;
+import io.sitemirror.worker.kafka.fetch.LogRecord;
+import io.sitemirror.worker.offsetsync.ConvertedCommit;
+import io.sitemirror.worker.offsetsync.LocalPosition;
+import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.sink.ThreeSiteFixture.Site;
 import io.sitemirror.worker.status.Incident;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Harbor has passed records that the origin has lost while East, which holds them, was unreachable. */
@@ -47,6 +57,9 @@ class PassedGapTest {
         sites.network.healAll();
         sites.advanceMillis(40_000);
 
+        partition.checkCopy(sites.east, false);
+        partition.checkCopy(sites.harbor, false);
+        assertThat(partition.getCopiedNumbers(sites.east)).hasSize(partition.getRecordCount());
         assertThat(sites.harbor.getProblemKinds()).contains(Incident.RECORDS_ONLY_AT_PEER);
         expectFailure(
                 "passed-gap-is-not-appended",
@@ -54,6 +67,29 @@ class PassedGapTest {
                 () -> assertThat(partition.getCopiedNumbers(sites.harbor))
                         .as("harbor")
                         .hasSize(partition.getRecordCount()));
+    }
+
+    /** The replacement is shorter or longer than the lost records. */
+    @ParameterizedTest
+    @CsvSource({
+        "TAIL_AFTER_THE_COPY, 2",
+        "TAIL_AFTER_THE_COPY, 10",
+        "PARTLY_COPIED_TAIL, 2",
+        "PARTLY_COPIED_TAIL, 10",
+        "PARTLY_COPIED_TOPIC, 2",
+        "UNKNOWN_TOPIC, 2"
+    })
+    void noTranslationPassesAnUnreadRecord(Loss loss, int replacementCount) {
+        passRecords(loss, replacementCount);
+        sites.network.healAll();
+        sites.advanceMillis(30_000);
+        appendRecords(2);
+        sites.advanceMillis(15_000);
+
+        assertTranslationsSkipNothing(sites.harbor, sites.east);
+        assertTranslationsSkipNothing(sites.east, sites.harbor);
+        assertTranslationsSkipNothing(sites.harbor, sites.north);
+        assertTranslationsSkipNothing(sites.north, sites.harbor);
     }
 
     /** Harbor had no answer at its start, and only its former owner knew that. */
@@ -104,5 +140,44 @@ class PassedGapTest {
 
     private void appendRecords(int count) {
         IntStream.range(0, count).forEach(index -> partition.appendRecords(1));
+    }
+
+    /** A group has read {@code source} from its start, and nothing at {@code target}. */
+    private void assertTranslationsSkipNothing(Site source, Site target) {
+        OffsetTranslator converter = source.workers[0].translator();
+        OffsetTranslator translator = target.workers[0].translator();
+        for (long offset = 0; offset <= source.getLog(0).getEndOffset(); offset++) {
+            long committedOffset = offset;
+            long nowMs = sites.simulation.getCurrentTimeMillis();
+            ConvertedCommit commit =
+                    waitForResult(() -> converter.convertCommit(getPartition(source), committedOffset, -1, nowMs));
+            HistoryPosition position = waitForResult(
+                    () -> converter.identifyPosition(getPartition(source), committedOffset, commit.position()));
+            LocalPosition translation = waitForResult(
+                    () -> translator.translatePosition(getPartition(target), position, commit.gaps(), 0, 0));
+            assertThat(listNumbersBefore(target, translation.offset()))
+                    .as(
+                            "records before the translation of offset %d at %s to %s at %s",
+                            offset, source.name, translation, target.name)
+                    .isSubsetOf(listNumbersBefore(source, offset));
+        }
+    }
+
+    private TopicPartition getPartition(Site site) {
+        return new TopicPartition(site.equals(sites.north) ? ThreeSiteFixture.TOPIC : ThreeSiteFixture.COPY, 0);
+    }
+
+    private static List<Integer> listNumbersBefore(Site site, long endOffset) {
+        return site.getLog(0).getBatches(0, Integer.MAX_VALUE).stream()
+                .flatMap(batch -> batch.readRecords().stream())
+                .filter(record -> record.offset() < endOffset)
+                .map(LogRecord::value)
+                .map(value -> value.getInt(value.position()))
+                .toList();
+    }
+
+    private <T> T waitForResult(Supplier<T> query) {
+        sites.simulation.advanceUntil(() -> query.get() != null, Duration.ofSeconds(30));
+        return requireNonNull(query.get());
     }
 }

@@ -2,6 +2,7 @@ package io.sitemirror.worker.sink;
 
 import static io.sitemirror.testing.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sitemirror.worker.testing.Seeds;
@@ -39,6 +40,14 @@ class SurvivorSimulationTest {
                 simulation.runUnansweredGaps();
             }
         });
+    }
+
+    /** In this seed, a passed lost tail returns to the origin. */
+    @Test
+    void copyRepeatsNoRecordThatTheOriginHasAgain() {
+        try (SurvivorSimulation simulation = new SurvivorSimulation(new Random(new Random(500_514).nextLong()))) {
+            assertThatCode(simulation::runUncleanElections).doesNotThrowAnyException();
+        }
     }
 
     private static void runSeeds(int seedCount, Consumer<SurvivorSimulation> episodes) {

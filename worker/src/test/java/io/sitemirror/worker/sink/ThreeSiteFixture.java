@@ -16,6 +16,7 @@ import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.link.ConnectionHandler;
 import io.sitemirror.worker.link.Service;
 import io.sitemirror.worker.link.Transport;
+import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.offsetsync.OriginHistories;
 import io.sitemirror.worker.offsetsync.SimulatedOffsetSyncs;
 import io.sitemirror.worker.proto.FeedEvent;
@@ -148,7 +149,8 @@ final class ThreeSiteFixture implements AutoCloseable {
             Transport transport,
             LinkFeed feed,
             SourceServer server,
-            SinkTask sink) {}
+            SinkTask sink,
+            OffsetTranslator translator) {}
 
     final class Site {
         final String name;
@@ -354,7 +356,7 @@ final class ThreeSiteFixture implements AutoCloseable {
                         problems);
                 sink = new SinkTask(name, context, config, catalog);
             }
-            workers[index] = new Worker(process, membership, transport, feed, server, sink);
+            workers[index] = new Worker(process, membership, transport, feed, server, sink, syncs.translator);
         }
 
         /** Also frees the worker's native zstd contexts. Its sink is not closed, so it stores no final offset map. */
@@ -365,6 +367,10 @@ final class ThreeSiteFixture implements AutoCloseable {
             worker.feed().close();
             advanceMillis(0);
             worker.process().kill();
+            // The workers share one registry, to which the running ones report this problem again.
+            problems.getProblems().stream()
+                    .filter(problem -> problem.kind().equals(LongerCopyReporter.LONGER_COPY_AT_PEER))
+                    .forEach(problem -> problems.clear(problem.kind(), problem.subject()));
         }
     }
 }
