@@ -4,9 +4,12 @@ import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.runtime.ObservableValue;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -56,6 +59,7 @@ public final class KafkaClients {
     private final Consumer<Map<String, Object>> adjustProperties;
     private final Time systemTime;
     private final ThrottleMonitor throttles;
+    private final List<Executor> shardEventLoops = new CopyOnWriteArrayList<>();
     private @Nullable SiteEventLoops eventLoops;
 
     public KafkaClients(Map<String, ?> siteProperties) {
@@ -206,6 +210,18 @@ public final class KafkaClients {
         KafkaEventLoop eventLoop = retainEventLoops().startEventLoop(name, () -> createProperties(name));
         eventLoop.execute(() -> eventLoop.getBrokerClient().setThrottleMonitor(throttles));
         return eventLoop;
+    }
+
+    /** Like {@link #startEventLoop}, for a thread that serves shards and runs until the worker stops. */
+    public KafkaEventLoop startShardEventLoop(String name) {
+        KafkaEventLoop eventLoop = startEventLoop(name);
+        shardEventLoops.add(eventLoop);
+        return eventLoop;
+    }
+
+    /** Returns the results of {@link #startShardEventLoop} so far. Thread-safe. */
+    public List<Executor> getShardEventLoops() {
+        return List.copyOf(shardEventLoops);
     }
 
     /** Returns the monitor of all event loops of this factory and of those that are derived from it. */

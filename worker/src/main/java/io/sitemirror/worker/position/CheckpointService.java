@@ -92,8 +92,8 @@ public final class CheckpointService implements AutoCloseable {
             InternalTopics internalTopics,
             BiFunction<KafkaEventLoop, LogReader, OffsetTranslator> translatorFactory,
             BiConsumer<String, Uuid> onRefillReleased) {
-        KafkaEventLoop eventLoop = clients.startEventLoop("checkpoints");
-        KafkaEventLoop commitLoop = clients.startEventLoop("offset-commits");
+        KafkaEventLoop eventLoop = clients.startShardEventLoop("checkpoints");
+        KafkaEventLoop commitLoop = clients.startShardEventLoop("offset-commits");
         for (KafkaEventLoop loop : List.of(eventLoop, commitLoop)) {
             loop.execute(ThreadPriority::raiseCurrentPriority);
         }

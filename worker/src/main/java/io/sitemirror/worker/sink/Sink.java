@@ -60,7 +60,7 @@ public final class Sink implements AutoCloseable {
             PrefixAuditor prefixAuditor,
             BiFunction<Scheduler, LogReader, SyncRecorder> createRecorder,
             ProblemRegistry problems) {
-        KafkaEventLoop eventLoop = clients.startEventLoop("sink");
+        KafkaEventLoop eventLoop = clients.startShardEventLoop("sink");
         Sink sink = new Sink(eventLoop);
         eventLoop.execute(() -> {
             LogReader reader = new BrokerLogReader(eventLoop, FETCH_INTERVAL);

@@ -57,7 +57,7 @@ public final class SourceService implements AutoCloseable {
             OriginHistories histories,
             ProblemRegistry problems,
             BooleanSupplier positionsBehind) {
-        KafkaEventLoop eventLoop = clients.startEventLoop("source");
+        KafkaEventLoop eventLoop = clients.startShardEventLoop("source");
         int threadCount =
                 Math.min(MAX_COMPRESSION_THREAD_COUNT, Runtime.getRuntime().availableProcessors());
         // Tasks are discarded only after close().

@@ -57,7 +57,7 @@ public final class OffsetSyncs implements AutoCloseable {
         this.config = config;
         this.catalog = catalog;
         this.problems = problems;
-        eventLoop = clients.startEventLoop("offset-syncs");
+        eventLoop = clients.startShardEventLoop("offset-syncs");
         eventLoop.execute(ThreadPriority::raiseCurrentPriority);
         logClients = LogClients.create(eventLoop);
         topic = new BrokerSyncTopic(eventLoop, logClients.producer(), internalTopics);
