@@ -47,6 +47,11 @@ public final class PartitionMaps {
         return new Object2ObjectLinkedOpenCustomHashMap<>(1, STRATEGY);
     }
 
+    /** Returns a map with a low load factor, because each key that a lookup compares in vain is a cache miss. */
+    public static <V> Map<TopicPartition, V> createSparseMap() {
+        return new Object2ObjectLinkedOpenCustomHashMap<>(1, Hash.VERY_FAST_LOAD_FACTOR, STRATEGY);
+    }
+
     public static Set<TopicPartition> createSet() {
         return new ObjectLinkedOpenCustomHashSet<>(STRATEGY);
     }

@@ -223,6 +223,11 @@ public interface OffsetTranslator {
         return Math.max(0, findLogStart(partition));
     }
 
+    /** Starts the lookup of {@link #findLogStartSince}, and returns whether it is pending. The change listener is not called. */
+    default boolean prefetchLogStart(TopicPartition partition, long nanoTime) {
+        return findLogStartSince(partition, nanoTime) < 0;
+    }
+
     /** Returns the last known log start or -1, and invalidates the partition when its log start passes {@code offset}. */
     default long watchLogStart(TopicPartition partition, long offset) {
         return findLogStart(partition);

@@ -1,5 +1,6 @@
 package io.sitemirror.worker.kafka.fetch;
 
+import io.sitemirror.worker.kafka.PartitionMaps;
 import io.sitemirror.worker.runtime.Cancellable;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -118,7 +119,7 @@ abstract class BatchedLookup<T> {
     }
 
     private final class Batch {
-        private final Map<TopicPartition, Query> queries = new HashMap<>();
+        private final Map<TopicPartition, Query> queries = PartitionMaps.createSparseMap();
         private final List<PartitionQuery> partitions = new ArrayList<>();
 
         void addQuery(Query query, int currentLeaderEpoch) {

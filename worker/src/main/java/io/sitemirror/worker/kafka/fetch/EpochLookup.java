@@ -1,7 +1,7 @@
 package io.sitemirror.worker.kafka.fetch;
 
 import io.sitemirror.worker.kafka.EpochEndQuery;
-import java.util.HashMap;
+import io.sitemirror.worker.kafka.PartitionMaps;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
@@ -25,7 +25,7 @@ final class EpochLookup extends BatchedLookup<LogPosition> {
 
     @Override
     Map<TopicPartition, PartitionResult<LogPosition>> parseResponse(AbstractResponse response) {
-        Map<TopicPartition, PartitionResult<LogPosition>> results = new HashMap<>();
+        Map<TopicPartition, PartitionResult<LogPosition>> results = PartitionMaps.createSparseMap();
         EpochEndQuery.parseResponse((OffsetsForLeaderEpochResponse) response)
                 .forEach((partition, end) -> results.put(
                         partition,

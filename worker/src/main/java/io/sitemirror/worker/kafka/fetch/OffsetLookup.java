@@ -1,6 +1,6 @@
 package io.sitemirror.worker.kafka.fetch;
 
-import java.util.HashMap;
+import io.sitemirror.worker.kafka.PartitionMaps;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.IsolationLevel;
@@ -22,7 +22,7 @@ final class OffsetLookup extends BatchedLookup<Long> {
 
     @Override
     AbstractRequest.Builder<?> createRequest(List<PartitionQuery> queries) {
-        Map<TopicPartition, ListOffsetsPartition> partitions = new HashMap<>();
+        Map<TopicPartition, ListOffsetsPartition> partitions = PartitionMaps.createSparseMap();
         for (PartitionQuery query : queries) {
             partitions.put(
                     query.partition(),
@@ -37,7 +37,7 @@ final class OffsetLookup extends BatchedLookup<Long> {
 
     @Override
     Map<TopicPartition, PartitionResult<Long>> parseResponse(AbstractResponse response) {
-        Map<TopicPartition, PartitionResult<Long>> results = new HashMap<>();
+        Map<TopicPartition, PartitionResult<Long>> results = PartitionMaps.createSparseMap();
         for (var topic : ((ListOffsetsResponse) response).topics()) {
             for (var partition : topic.partitions()) {
                 results.put(

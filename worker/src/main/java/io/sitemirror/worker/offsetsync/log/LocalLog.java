@@ -114,18 +114,20 @@ public final class LocalLog {
 
     /** Returns the log start at {@code nanoTime} or later, or {@link #PENDING}. An older one would hide a deletion. */
     public long findStartSince(long nanoTime) {
-        if (finishedStartLookupNanos - nanoTime >= 0) {
+        if (!prefetchStartSince(nanoTime)) {
             return startOffset;
         }
-        refreshStartOffset();
-        if (!startAwaited) {
-            startAwaited = true;
-            reader.schedule(Duration.ofNanos(START_REFRESH_TIMEOUT_NANOS), () -> {
-                startAwaited = false;
-                listener.onLookupComplete();
-            });
-        }
+        startAwaited = true;
         return PENDING;
+    }
+
+    /** Starts the lookup of {@link #findStartSince}, and returns whether it is pending. */
+    public boolean prefetchStartSince(long nanoTime) {
+        boolean pending = finishedStartLookupNanos - nanoTime < 0;
+        if (pending) {
+            refreshStartOffset();
+        }
+        return pending;
     }
 
     /** Returns the last known log start, and reports an invalidation when a later one passes {@code offset}. */
@@ -206,12 +208,13 @@ public final class LocalLog {
         reader.recordConfirmedEpoch(leaderEpoch);
         startLookupPending = false;
         finishedStartLookupNanos = startLookupNanos;
-        long previousOffset = startOffset;
+        boolean notified = offset != startOffset || startAwaited;
+        startAwaited = false;
         startOffset = offset;
         if (offset > minTranslatedOffset) {
             minTranslatedOffset = Long.MAX_VALUE;
             listener.onInvalidation();
-        } else if (offset != previousOffset || startAwaited) {
+        } else if (notified) {
             listener.onLookupComplete();
         }
     }

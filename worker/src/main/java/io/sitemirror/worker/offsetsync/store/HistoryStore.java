@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
@@ -64,6 +65,7 @@ public final class HistoryStore {
     private Set<TopicPartition> deletedPartitions = Set.of();
     private volatile boolean started;
     private volatile boolean loading;
+    private final AtomicLong revision = new AtomicLong();
 
     HistoryStore(
             Scheduler scheduler,
@@ -89,6 +91,7 @@ public final class HistoryStore {
     void startReading() {
         started = true;
         loading = true;
+        revision.incrementAndGet();
         scheduler.execute(() -> {
             readers.checkTopic(true);
             reloadHistories();
@@ -103,6 +106,11 @@ public final class HistoryStore {
             return null;
         }
         return version == null ? OriginHistory.EMPTY : version.history();
+    }
+
+    /** Returns a number that rises after each change of a result of {@link #findHistory}, before the listeners are called. */
+    public long getRevision() {
+        return revision.get();
     }
 
     /** Calls {@code listener} on the store's thread with the partitions whose histories have changed, or with the empty set after a load. */
@@ -139,6 +147,7 @@ public final class HistoryStore {
     /** Discards all histories and reads them again, as is necessary whenever the cluster may have been restored. */
     void reloadHistories() {
         loading = true;
+        revision.incrementAndGet();
         versions.clear();
         readers.reopenReaders();
         runWhenCaughtUp(() -> {}, () -> {});
@@ -151,6 +160,7 @@ public final class HistoryStore {
                         () -> {
                             if (loading) {
                                 loading = false;
+                                revision.incrementAndGet();
                                 changedPartitions.clear();
                                 notifyListeners();
                             }
@@ -239,6 +249,7 @@ public final class HistoryStore {
         if (value == null) {
             if (current != null && !current.supersededNonces().remove(nonce) && current.nonce() == nonce) {
                 versions.remove(partition);
+                revision.incrementAndGet();
                 changedPartitions.add(partition);
             }
             return;
@@ -255,6 +266,7 @@ public final class HistoryStore {
                 supersededNonces.add(current.nonce());
             }
             versions.put(partition, new Version(stored.getGeneration(), nonce, history, supersededNonces));
+            revision.incrementAndGet();
             changedPartitions.add(partition);
         } else if (nonce != current.nonce()) {
             current.supersededNonces().add(nonce);

@@ -71,9 +71,12 @@ final class GapInheritance {
     }
 
     private static boolean hasNoGaps(Uuid topicId, List<ConvertedCommit> previous) {
-        return previous.stream()
-                .allMatch(other -> other.position().topicId().equals(topicId)
-                        && (other.gaps() == null || other.gaps().isEmpty()));
+        for (ConvertedCommit other : previous) {
+            if (!other.position().topicId().equals(topicId) || !getGaps(other).isEmpty()) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Returns the losses that {@code previous} have passed, for a copy whose own losses are not known yet. */

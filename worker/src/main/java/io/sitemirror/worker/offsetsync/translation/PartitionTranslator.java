@@ -44,6 +44,11 @@ abstract sealed class PartitionTranslator implements LocalLog.Listener permits O
     private boolean used = true;
     private List<HistoryEntry> lostEntries = List.of();
 
+    /** The result of {@link #getLoadedHistory} at {@link #historyRevision}, which is -1 if it must be read again. */
+    private @Nullable OriginHistory loadedHistory;
+
+    private long historyRevision = -1;
+
     PartitionTranslator(
             PartitionReader reader,
             LeaderEpochs leaderEpochs,
@@ -187,11 +192,16 @@ abstract sealed class PartitionTranslator implements LocalLog.Listener permits O
         if (log.hasReached(offset) || (leaderEpoch >= 0 && leaderEpoch < log.getLeaderEpoch())) {
             return false;
         }
-        return leaderEpoch != log.getLeaderEpoch()
-                || previous.get().stream()
-                        .map(ConvertedCommit::position)
-                        .noneMatch(position -> position.leaderEpoch() >= 0
-                                && position.topicId().equals(getPartition().topicId()));
+        if (leaderEpoch != log.getLeaderEpoch()) {
+            return true;
+        }
+        for (ConvertedCommit commit : previous.get()) {
+            if (commit.position().leaderEpoch() >= 0
+                    && commit.position().topicId().equals(getPartition().topicId())) {
+                return false;
+            }
+        }
+        return true;
     }
 
     final @Nullable LocalPosition toLocal(
@@ -210,6 +220,15 @@ abstract sealed class PartitionTranslator implements LocalLog.Listener permits O
     }
 
     final @Nullable OriginHistory getLoadedHistory() {
+        long revision = histories.getRevision();
+        if (revision != historyRevision) {
+            historyRevision = revision;
+            loadedHistory = readHistory();
+        }
+        return loadedHistory;
+    }
+
+    private @Nullable OriginHistory readHistory() {
         OriginHistory history = histories.findHistory(getPartition().topicPartition());
         if (history == null || unstoredEntries.isEmpty()) {
             return history;
@@ -226,8 +245,12 @@ abstract sealed class PartitionTranslator implements LocalLog.Listener permits O
      */
     final Runnable addUnstoredEntries(List<HistoryEntry> entries) {
         unstoredEntries.add(entries);
+        historyRevision = -1;
         onHistoryChanged();
-        return () -> unstoredEntries.remove(entries);
+        return () -> {
+            unstoredEntries.remove(entries);
+            historyRevision = -1;
+        };
     }
 
     /** See {@link OffsetTranslator#identifyPosition}. */

@@ -68,7 +68,7 @@ public final class SiteTranslator implements OffsetTranslator {
     private final OriginHistories assigner;
     private final HeaderCache.Budget headerBudget;
     private final ProblemRegistry problems;
-    private final Map<TopicPartition, PartitionTranslator> translators = PartitionMaps.createMap();
+    private final Map<TopicPartition, PartitionTranslator> translators = PartitionMaps.createSparseMap();
     private final Map<CopyId, CopyTranslator> copyTranslators = new HashMap<>();
     private final UnvalidatedCopies unvalidatedCopies = new UnvalidatedCopies();
     private final AdoptedCopies adoptedCopies = new AdoptedCopies();
@@ -84,6 +84,10 @@ public final class SiteTranslator implements OffsetTranslator {
     /** The applied catalog. Another thread may have published a later one. */
     private TopicCatalog catalog;
 
+    /** The last result of {@link #getTranslator}, which one position needs several times in a row, and its argument. */
+    private @Nullable PartitionTranslator lastTranslator;
+
+    private @Nullable TopicPartition lastPartition;
     private boolean preloading;
     private boolean topicCheckScheduled;
     private long metadataUpdateNanos;
@@ -383,6 +387,12 @@ public final class SiteTranslator implements OffsetTranslator {
     }
 
     @Override
+    public boolean prefetchLogStart(TopicPartition partition, long nanoTime) {
+        PartitionTranslator translator = getTranslator(partition);
+        return translator != null && translator.log.isLoaded() && translator.log.prefetchStartSince(nanoTime);
+    }
+
+    @Override
     public long watchLogStart(TopicPartition partition, long offset) {
         PartitionTranslator translator = getTranslator(partition);
         return translator == null ? LocalLog.PENDING : translator.log.watchStartOffset(offset);
@@ -418,12 +428,18 @@ public final class SiteTranslator implements OffsetTranslator {
         catalogListener = listener;
     }
 
+    @SuppressWarnings("ReferenceEquality") // Positions share the instances of partitions.
     private @Nullable PartitionTranslator getTranslator(TopicPartition partition) {
+        if (partition == lastPartition) {
+            return lastTranslator;
+        }
         PartitionTranslator translator = translators.get(partition);
         if (translator == null) {
             return createTranslator(partition);
         }
         translator.markUsed();
+        lastPartition = partition;
+        lastTranslator = translator;
         return translator;
     }
 
@@ -492,6 +508,7 @@ public final class SiteTranslator implements OffsetTranslator {
                 translator.reader.cancelOperations();
                 translator.discardDerivedState();
                 translators.remove(partition.topicPartition());
+                lastPartition = null;
                 copyTranslators.remove(CopyId.of(partition));
                 unvalidatedCopies.removeCopy(partition.topicPartition());
                 adoptedCopies.removeCopy(partition.topicPartition());

@@ -36,23 +36,22 @@ final class AdvanceRunner {
 
     boolean tryCommit(TrackedPosition position, OffsetsListener.LoggedCommit logged, boolean transactional) {
         GroupRecord.OffsetCommit record = logged.commit();
-        Checkpoint leading = position.state == TranslationState.LOCAL && !position.rewriteDue
-                ? findLeadingCheckpoint(position)
-                : null;
         MirrorScope scope = table.getScope();
-        if (leading == null
+        if (position.state != TranslationState.LOCAL
+                || position.rewriteDue
+                || !isPrepared(position)
+                || !FastPath.isPrepared(position.group, position.index)
                 || record.offset() < position.getCommittedOffset()
                 || position.group.needsConversion(position.index)
                 || (record.topicId() != null && !record.topicId().equals(scope.findLocalTopicId(position.partition)))
                 || scope.unadoptedCopies().contains(position.partition.topic())
                 || scope.isInAdoptedPrefix(position.partition, record.offset())
                 // A new value can be the first sign of a Kafka Streams application.
-                || (!record.metadata().isEmpty() && leading.metadata().isEmpty())) {
+                || (!record.metadata().isEmpty()
+                        && FastPath.getMetadata(position.group, position.index).isEmpty())) {
             return false;
         }
-        long originOffset = record.offset() == position.getCommittedOffset()
-                ? FastPath.NO_ADVANCE
-                : convertAdvance(position, record.offset(), record.leaderEpoch(), logged.timestampMs(), leading);
+
         commit.offset = record.offset();
         commit.leaderEpoch = record.leaderEpoch();
         commit.metadata = record.metadata();
@@ -60,7 +59,8 @@ final class AdvanceRunner {
         commit.timestampMs = logged.timestampMs();
         commit.timeMs = logged.timeMs();
         commit.transactional = transactional;
-        return FastPath.tryCommit(position.group, position.index, commit, originOffset, table);
+        // No lookup of the log start has followed the commit yet, so its conversion would be discarded.
+        return FastPath.tryCommit(position.group, position.index, commit, FastPath.LOOKUP_PENDING, table);
     }
 
     /** Converts the commit that {@link #tryCommit} has left pending. After false, the view tells whether it still waits. */
@@ -170,6 +170,11 @@ final class AdvanceRunner {
     /** Returns the origin offset of a commit that differs from {@code leading} in nothing else, or a constant of {@link FastPath}. */
     private long convertAdvance(
             TrackedPosition position, long offset, int leaderEpoch, long timestampMs, Checkpoint leading) {
+        if (leaderEpoch >= 0 && !view.select(position).isVerified(offset)) {
+            // Only a commit without a leader epoch usually needs further lookups, which then run beside that of the log
+            // start.
+            return FastPath.LOOKUP_PENDING;
+        }
         Progress previous = leading.progress();
         Progress progress = view.select(position)
                 .convertCommit(offset, leaderEpoch, timestampMs, OriginPosition.UNKNOWN_EPOCH, List.of(previous));

@@ -2,14 +2,19 @@ package io.sitemirror.worker.position.shell;
 
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.position.core.ConversionPlanner;
+import io.sitemirror.worker.position.core.FastPath;
 import io.sitemirror.worker.position.core.GroupEvent;
+import io.sitemirror.worker.position.core.PendingCommit;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the lookups that turn local commits into checkpoints, and tracks how old the oldest unexported commit is. */
 final class ConversionRunner {
@@ -33,11 +38,17 @@ final class ConversionRunner {
     /** The converted positions whose export waits for the store or the first import, with a time before their commits. */
     private final Map<TrackedPosition, Long> unstoredSinceNanos = new LinkedHashMap<>();
 
+    /** The advances whose lookup of the log start began in the last call of {@link #convertCommits}. Most need no {@link Wait}. */
+    private final List<TrackedPosition> startedPositions = new ArrayList<>();
+
     private final Set<TopicPartition> uncheckedPartitions = new LinkedHashSet<>();
     private final GroupTable table;
     private final PartitionView view;
     private final AdvanceRunner advances;
     private final OffsetTranslator offsets;
+
+    /** A time before the commits of {@link #startedPositions}. */
+    private long startedSinceNanos;
 
     ConversionRunner(GroupTable table, PartitionView view, AdvanceRunner advances, OffsetTranslator offsets) {
         this.offsets = offsets;
@@ -48,9 +59,21 @@ final class ConversionRunner {
 
     /** Converts the queued commits. {@code sinceNanos} is a time before those that were read since the last call. */
     void convertCommits(long sinceNanos) {
+        for (TrackedPosition position : startedPositions) {
+            position.group.convertingCount--;
+            convertPosition(position, startedSinceNanos);
+        }
+        startedPositions.clear();
+        startedSinceNanos = sinceNanos;
         for (int count = table.positionsToConvert.size(); count > 0; count--) {
             // The position stays queued meanwhile, so that its own events do not add it again.
-            convertPosition(table.positionsToConvert.getFirst(), sinceNanos);
+            TrackedPosition position = table.positionsToConvert.getFirst();
+            if (tryStartLookup(position)) {
+                startedPositions.add(position);
+                position.group.convertingCount++;
+            } else {
+                convertPosition(position, sinceNanos);
+            }
             table.positionsToConvert.removeFirst();
         }
     }
@@ -66,12 +89,17 @@ final class ConversionRunner {
                 .keySet()
                 .removeIf(position ->
                         position.removed || (!isWithheld(position) && !table.positionsToExport.contains(position)));
-        List.copyOf(waits.keySet()).stream()
-                .filter(position -> !isWaiting(position))
-                .forEach(this::endWait);
-        long oldestNanos = Long.MAX_VALUE;
-        for (Wait wait : waits.values()) {
-            oldestNanos = Math.min(oldestNanos, wait.sinceNanos);
+        long oldestNanos = startedPositions.isEmpty() ? Long.MAX_VALUE : startedSinceNanos;
+        for (Iterator<Map.Entry<TrackedPosition, Wait>> entries =
+                        waits.entrySet().iterator();
+                entries.hasNext(); ) {
+            Map.Entry<TrackedPosition, Wait> entry = entries.next();
+            if (isWaiting(entry.getKey())) {
+                oldestNanos = Math.min(oldestNanos, entry.getValue().sinceNanos);
+            } else {
+                entry.getKey().group.convertingCount--;
+                entries.remove();
+            }
         }
         return unstoredSinceNanos.values().stream().reduce(oldestNanos, Math::min);
     }
@@ -105,12 +133,25 @@ final class ConversionRunner {
         });
     }
 
+    /** Starts the lookups of a new advance on the fast path. Returns false if it may be converted at once, or is any other commit. */
+    private boolean tryStartLookup(TrackedPosition position) {
+        PendingCommit pending = position.removed ? null : FastPath.findPendingCommit(position.group, position.index);
+        if (pending == null || findWait(position) != null || !UnverifiedCommits.tryStartLookup(position, offsets)) {
+            return false;
+        }
+        return pending.leaderEpoch() >= 0 || !advances.tryConvert(position);
+    }
+
+    private @Nullable Wait findWait(TrackedPosition position) {
+        return waits.isEmpty() ? null : waits.get(position);
+    }
+
     private void convertPosition(TrackedPosition position, long sinceNanos) {
         if (position.removed) {
             return;
         }
         TrackedGroup group = position.group;
-        Wait known = waits.get(position);
+        Wait known = findWait(position);
         Wait wait = known == null ? new Wait() : known;
         long recordOffset = group.getRecordOffset(position.index);
         if (known == null) {

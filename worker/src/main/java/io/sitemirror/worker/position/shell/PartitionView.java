@@ -218,7 +218,9 @@ final class PartitionView implements LogView {
                 leaderEpoch,
                 timestampMs,
                 staleEpoch,
-                () -> previous.stream().map(Progress::toCommit).toList()));
+                () -> previous.size() == 1
+                        ? List.of(previous.get(0).toCommit())
+                        : previous.stream().map(Progress::toCommit).toList()));
         HistoryPosition identified = commit == null
                 ? null
                 : notePending(offsets.identifyPosition(getPartition(), offset, commit.position()));

@@ -77,7 +77,7 @@ final class RecordApplier implements OffsetsListener<TrackedPosition> {
         TopicPartition partition = position.partition;
         boolean provisional = stateMissing && logged.historical();
         if (!translation && effectiveOffset >= knownEndOffset && position.group.isIncluded()) {
-            UnverifiedCommits.addCommit(position, commit.offset());
+            UnverifiedCommits.addCommit(position, commit.offset(), table.clock.getNanoTime());
         }
         if (effectiveOffset >= knownEndOffset
                 && !logged.historical()

@@ -12,6 +12,9 @@ final class UnverifiedCommits {
     private long verifiedOffset;
     private long lastOffset;
 
+    /** When {@link #lastOffset} was read. */
+    private long lastNanos;
+
     private long lookupNanos = TrackedPosition.NO_TIME;
 
     /** The last offset that was read before {@link #lookupNanos}. */
@@ -21,8 +24,8 @@ final class UnverifiedCommits {
         this.verifiedOffset = verifiedOffset;
     }
 
-    /** Records an application's commit of {@code offset}, before it is applied to {@code position}. */
-    static void addCommit(TrackedPosition position, long offset) {
+    /** Records an application's commit of {@code offset}, read by {@code nowNanos}, before it is applied to {@code position}. */
+    static void addCommit(TrackedPosition position, long offset, long nowNanos) {
         long previousOffset = position.getCommittedOffset();
         UnverifiedCommits commits = position.unverifiedCommits;
         if (previousOffset < 0 || offset < previousOffset) {
@@ -32,6 +35,7 @@ final class UnverifiedCommits {
                 commits = new UnverifiedCommits(previousOffset);
             }
             commits.lastOffset = offset;
+            commits.lastNanos = nowNanos;
             position.unverifiedCommits = commits;
         }
     }
@@ -39,6 +43,14 @@ final class UnverifiedCommits {
     /** Returns whether the commit of {@code offset} may be converted. */
     static boolean isVerified(TrackedPosition position, long offset) {
         return position.unverifiedCommits == null || offset <= position.unverifiedCommits.verifiedOffset;
+    }
+
+    /** Starts the first lookup for the position's commits. Returns false if they need none, or have started one before. */
+    static boolean tryStartLookup(TrackedPosition position, OffsetTranslator translator) {
+        UnverifiedCommits commits = position.unverifiedCommits;
+        return commits != null
+                && commits.lookupNanos == TrackedPosition.NO_TIME
+                && translator.prefetchLogStart(position.partition, commits.selectLookupNanos());
     }
 
     /** Starts or evaluates a lookup. */
@@ -54,12 +66,17 @@ final class UnverifiedCommits {
         position.unverifiedCommits = null;
     }
 
-    private boolean tryVerify(TrackedPosition position, GroupTable table, OffsetTranslator translator) {
+    /** Later commits do not postpone a lookup. One lookup serves all groups whose commits in the partition were read before it. */
+    private long selectLookupNanos() {
         if (lookupNanos == TrackedPosition.NO_TIME) {
-            lookupNanos = table.clock.getNanoTime();
+            lookupNanos = lastNanos;
             lookupOffset = lastOffset;
         }
-        long logStartOffset = translator.findLogStartSince(position.partition, lookupNanos);
+        return lookupNanos;
+    }
+
+    private boolean tryVerify(TrackedPosition position, GroupTable table, OffsetTranslator translator) {
+        long logStartOffset = translator.findLogStartSince(position.partition, selectLookupNanos());
         if (logStartOffset < 0) {
             return false;
         }
