@@ -48,7 +48,7 @@ final class CheckpointSelector {
         ignoresVersions = accepted.size() < position.listVersions().size();
         selection = Selection.of(accepted, group.settings, group.conflictSites);
         versions = selection.listCandidates(site);
-        candidates = new ArrayList<>(position.listCheckpoints(versions));
+        candidates = position.listCheckpoints(versions);
         Checkpoint converted = position.findConvertedCheckpoint(site);
         // The commit of a group that has moved away is raised to the log start like a translation.
         boolean raised = position.deletedEndOffset > 0
@@ -152,17 +152,13 @@ final class CheckpointSelector {
         Lineage lineage = selection.isIndependent() || versions.get(0).fallback()
                 ? Selection.joinLineages(versions)
                 : joinRelatedLineages();
+        if (candidates.size() == 1) {
+            return translateCandidate(candidates.get(0), lineage);
+        }
         Map<VersionVector, Translation> translationsByRewinds = new LinkedHashMap<>();
         boolean pending = false;
         for (Checkpoint checkpoint : candidates) {
-            Translation translation = isOwnCommit(checkpoint)
-                    ? new Translation(
-                            new LocalPosition(position.offset, LocalPosition.Kind.EXACT),
-                            checkpoint,
-                            lineage,
-                            null,
-                            true)
-                    : limitUnproven(translateLatest(checkpoint, lineage));
+            Translation translation = translateCandidate(checkpoint, lineage);
             pending |= translation == null;
             if (translation != null) {
                 translationsByRewinds.merge(
@@ -174,6 +170,13 @@ final class CheckpointSelector {
             }
         }
         return pending ? null : Collections.min(translationsByRewinds.values(), OFFSET_ORDER);
+    }
+
+    private @Nullable Translation translateCandidate(Checkpoint checkpoint, Lineage lineage) {
+        return isOwnCommit(checkpoint)
+                ? new Translation(
+                        new LocalPosition(position.offset, LocalPosition.Kind.EXACT), checkpoint, lineage, null, true)
+                : limitUnproven(translateLatest(checkpoint, lineage));
     }
 
     /**
@@ -221,17 +224,20 @@ final class CheckpointSelector {
         if (candidates.size() < 2) {
             return;
         }
-        candidates.sort(Comparator.comparing((Checkpoint checkpoint) ->
-                        !(isOwnCommit(checkpoint) && checkpoint.progress().exact()))
-                .thenComparing(checkpoint -> !checkpoint.progress().exact()));
+        candidates.sort((first, second) -> rankCandidate(first) - rankCandidate(second));
         for (int index = candidates.size() - 1; index >= 0 && selection.takesFurthest(); index--) {
             Checkpoint candidate = candidates.get(index);
             // Until the origin has located a commit among adopted records, only its local offset shows how far it is.
             if (!(isOwnCommit(candidate) && log.isAmongAdoptedRecords(position.offset))
-                    && candidates.stream().anyMatch(other -> !other.equals(candidate) && hasPassed(other, candidate))) {
+                    && Selection.anyMatch(
+                            candidates, other -> !other.equals(candidate) && hasPassed(other, candidate))) {
                 candidates.remove(index);
             }
         }
+    }
+
+    private int rankCandidate(Checkpoint checkpoint) {
+        return !checkpoint.progress().exact() ? 2 : isOwnCommit(checkpoint) ? 0 : 1;
     }
 
     private boolean hasPassed(Checkpoint checkpoint, Checkpoint other) {

@@ -170,7 +170,11 @@ public final class FastPath {
      */
     public static boolean isKnown(Group group, int index, Checkpoint checkpoint, boolean relayed) {
         PositionTable table = group.table;
-        if (group.facts.activeUntilMs() == 0 || checkpoint.getSite().equals(group.settings.site())) {
+        // A returned checkpoint can correct the lineage of the local commit.
+        if (group.facts.activeUntilMs() == 0
+                || (checkpoint.getSite().equals(group.settings.site())
+                        && table.getState(index) == State.COMMITTED
+                        && !table.getLineage(index).equals(checkpoint.getLineage()))) {
             return false;
         }
         long offset = checkpoint.progress().position().offset();
@@ -345,7 +349,7 @@ public final class FastPath {
                 || position.hasOwnCommit() != checkpoint.getSite().equals(group.settings.site())) {
             return false;
         }
-        return position.checkpoints.stream().allMatch(other -> {
+        for (Checkpoint other : position.checkpoints) {
             Version version = other.version();
             Lineage lineage = version.lineage();
             boolean plain = !version.fallback()
@@ -357,9 +361,13 @@ public final class FastPath {
                     || (position.lineage.includes(lineage)
                             && log.hasReached(progress, other.progress())
                             && (position.hasOwnCommit() || !log.hasReached(other.progress(), progress)));
-            return superseded
+            boolean irrelevant = superseded
                     ? !version.fallback()
                     : plain && passed && other.progress().listGaps().isEmpty();
-        });
+            if (!irrelevant) {
+                return false;
+            }
+        }
+        return true;
     }
 }

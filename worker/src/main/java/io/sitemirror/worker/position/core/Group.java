@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -114,10 +113,13 @@ public class Group {
     }
 
     public final List<Position> readPositions() {
-        return IntStream.range(0, getIndexLimit())
-                .filter(table::hasRow)
-                .mapToObj(table::readRow)
-                .toList();
+        List<Position> positions = new ArrayList<>(getPositionCount());
+        for (int index = 0; index < getIndexLimit(); index++) {
+            if (hasPosition(index)) {
+                positions.add(readPosition(index));
+            }
+        }
+        return positions;
     }
 
     /** Returns the current versions of {@code position}, also if only other positions show the group's conflict. */
@@ -172,6 +174,11 @@ public class Group {
     /** Returns whether {@link ConversionPlanner#planConversion} has work left. */
     public final boolean needsConversion(int index) {
         return table.getDetails(index).pendingCommit() != null || table.hasFlag(index, Flag.REMOVAL_UNCHECKED);
+    }
+
+    /** Returns whether the position has a {@link Position#awaitedCheckpoint}. */
+    public final boolean awaitsCheckpoint(int index) {
+        return table.getDetails(index).awaitedCheckpoint() != null;
     }
 
     /** Returns the number of positions that have a seed, or a {@code speculative} one. */

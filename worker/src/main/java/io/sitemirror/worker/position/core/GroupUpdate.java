@@ -24,6 +24,9 @@ final class GroupUpdate {
     private final boolean hadRunHere;
     private int groupChanges;
 
+    /** A copy of the last result of {@link #read}, until a row is written. */
+    private @Nullable Position lastRead;
+
     GroupUpdate(Group group, GroupListener listener) {
         this.group = group;
         this.listener = listener;
@@ -40,7 +43,8 @@ final class GroupUpdate {
     Position read(TopicPartition partition) {
         int index = group.findIndex(partition);
         if (index >= 0) {
-            return group.readPosition(index);
+            lastRead = group.readPosition(index);
+            return lastRead.copy();
         }
         Position position = new Position(partition);
         position.lineage = createRootLineage();
@@ -114,16 +118,25 @@ final class GroupUpdate {
     /** Writes {@code position}, and reports its changes with {@code addedChanges} and without {@code omittedChanges}. */
     void write(Position position, int addedChanges, int omittedChanges) {
         int index = group.findIndex(position.partition);
-        Position former = index < 0 ? new Position(position.partition) : group.readPosition(index);
+        Position former = lastRead;
+        if (former == null || !former.partition.equals(position.partition)) {
+            former = index < 0 ? new Position(position.partition) : group.readPosition(index);
+        }
+        lastRead = null;
+        boolean sameCheckpoints = former.checkpoints.equals(position.checkpoints);
         if (index < 0) {
             index = group.table.addRow(position);
             groupChanges |= GroupListener.SEED;
+        } else if (sameCheckpoints) {
+            group.table.writeFields(index, position);
         } else {
             group.table.writeRow(index, position);
         }
         countFlags(former, -1);
         countFlags(position, 1);
-        countVersions(former, position);
+        if (!sameCheckpoints || !Objects.equals(former.pendingCommit, position.pendingCommit)) {
+            countVersions(former, position);
+        }
         int changes = (findChanges(former, position) | addedChanges) & ~omittedChanges;
         if (changes != 0) {
             listener.onChange(group, index, changes);
@@ -192,10 +205,12 @@ final class GroupUpdate {
     }
 
     private int countOwnVersion(List<Version> versions) {
-        return Math.min(
-                1,
-                Selection.filter(versions, version -> version.site().equals(site))
-                        .size());
+        for (Version version : versions) {
+            if (version.site().equals(site)) {
+                return 1;
+            }
+        }
+        return 0;
     }
 
     private int findChanges(Position former, Position position) {

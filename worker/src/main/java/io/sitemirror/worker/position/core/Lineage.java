@@ -56,8 +56,17 @@ public record Lineage(long generation, List<Long> starts, VersionVector rewinds)
 
     public boolean includes(Lineage other) {
         return generation == other.generation
-                ? starts.containsAll(other.starts) && rewinds.includes(other.rewinds)
+                ? includesStarts(other) && rewinds.includes(other.rewinds)
                 : generation > other.generation;
+    }
+
+    private boolean includesStarts(Lineage other) {
+        for (int index = 0; index < other.starts.size(); index++) {
+            if (!starts.contains(other.starts.get(index))) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Returns whether {@code other} has a rewind that this lineage does not reflect. */

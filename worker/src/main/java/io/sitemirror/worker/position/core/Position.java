@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * One group's state in one local partition. {@link Group} holds it as a row of primitives, and returns copies. A successor
  * needs every field except those that are marked as not stored.
  */
-public final class Position {
+public final class Position implements Cloneable {
     public static final long NO_OFFSET = -1;
 
     /** What the broker holds. The order of the constants is part of the stored format. */
@@ -148,6 +148,15 @@ public final class Position {
         this.partition = partition;
     }
 
+    /** Returns a shallow copy. All fields refer to immutable values. */
+    Position copy() {
+        try {
+            return (Position) clone();
+        } catch (CloneNotSupportedException e) {
+            throw new AssertionError(e);
+        }
+    }
+
     public boolean hasFlag(Flag flag) {
         return (flags & toMask(flag)) != 0;
     }
@@ -232,12 +241,14 @@ public final class Position {
 
     /** Returns the checkpoint of the local {@code site} if it is the conversion of the committed offset, otherwise null. */
     public @Nullable Checkpoint findConvertedCheckpoint(String site) {
-        return hasOwnCommit() && hasFlag(Flag.CONVERTED)
-                ? listCheckpoints(site).stream()
-                        .filter(checkpoint -> lineage.includes(checkpoint.getLineage()))
-                        .findFirst()
-                        .orElse(null)
-                : null;
+        if (hasOwnCommit() && hasFlag(Flag.CONVERTED)) {
+            for (Checkpoint checkpoint : checkpoints) {
+                if (checkpoint.getSite().equals(site) && lineage.includes(checkpoint.getLineage())) {
+                    return checkpoint;
+                }
+            }
+        }
+        return null;
     }
 
     /** Returns the version of each checkpoint and of the pending commit. */
@@ -288,7 +299,11 @@ public final class Position {
     }
 
     boolean hasSameStoredValues(Position other) {
-        return Arrays.equals(collectStoredValues(), other.collectStoredValues());
+        // Most events change one of the first three, which spares the arrays.
+        return flags == other.flags
+                && recordOffset == other.recordOffset
+                && checkpoints.equals(other.checkpoints)
+                && Arrays.equals(collectStoredValues(), other.collectStoredValues());
     }
 
     private @Nullable Object[] collectStoredValues() {

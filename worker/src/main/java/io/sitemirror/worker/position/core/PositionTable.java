@@ -168,22 +168,28 @@ final class PositionTable {
         position.clampedEndOffset = details.clampedEndOffset;
         position.requiredRevision = details.requiredRevision;
         position.unclamped = findUnclamped(index);
-        Checkpoint[] checkpoints = new Checkpoint[countCheckpoints(index)];
-        Arrays.setAll(checkpoints, slot -> readCheckpoint(index, slot));
-        position.checkpoints = List.of(checkpoints);
+        position.checkpoints = readCheckpoints(index);
         return position;
+    }
+
+    private List<Checkpoint> readCheckpoints(int index) {
+        int count = countCheckpoints(index);
+        return switch (count) {
+            case 0 -> List.of();
+            case 1 -> List.of(readCheckpoint(index, 0));
+            case 2 -> List.of(readCheckpoint(index, 0), readCheckpoint(index, 1));
+            default -> {
+                Checkpoint[] checkpoints = new Checkpoint[count];
+                Arrays.setAll(checkpoints, slot -> readCheckpoint(index, slot));
+                yield List.of(checkpoints);
+            }
+        };
     }
 
     void writeRow(int index, Position position) {
         if (position.checkpoints.size() > slotCount) {
             resize(capacity, position.checkpoints.size());
         }
-        setValue(index, OFFSET, position.offset);
-        setValue(index, RECORD_OFFSET, position.recordOffset);
-        setValue(index, RECORD_TIMESTAMP, position.recordTimestampMs);
-        setValue(index, LAST_COMMIT_OFFSET, position.lastCommitOffset);
-        setValue(index, LAST_COMMIT_TIME, position.lastCommitTimeMs);
-        setPacked(index, position.flags, position.state, position.resetCount, position.metadataHash);
         for (int slot = 0; slot < slotCount; slot++) {
             if (slot < position.checkpoints.size()) {
                 writeCheckpoint(index, slot, position.checkpoints.get(slot));
@@ -192,6 +198,17 @@ final class PositionTable {
                 Arrays.fill(references, start, start + SLOT_REFERENCE_COUNT, null);
             }
         }
+        writeFields(index, position);
+    }
+
+    /** Like {@link #writeRow} if the row has the checkpoints of {@code position}. */
+    void writeFields(int index, Position position) {
+        setValue(index, OFFSET, position.offset);
+        setValue(index, RECORD_OFFSET, position.recordOffset);
+        setValue(index, RECORD_TIMESTAMP, position.recordTimestampMs);
+        setValue(index, LAST_COMMIT_OFFSET, position.lastCommitOffset);
+        setValue(index, LAST_COMMIT_TIME, position.lastCommitTimeMs);
+        setPacked(index, position.flags, position.state, position.resetCount, position.metadataHash);
         references[locateReference(index, LINEAGE)] = shareLineage(index, position.lineage);
         references[locateReference(index, TOPIC_ID)] = position.topicId;
         Details details = new Details(
@@ -462,7 +479,8 @@ final class PositionTable {
                 }
             }
         }
-        return version.withLineage(shareLineage(index, version.lineage()));
+        Lineage lineage = shareLineage(index, version.lineage());
+        return isSameInstance(lineage, version.lineage()) ? version : version.withLineage(lineage);
     }
 
     private Lineage shareLineage(int index, Lineage lineage) {

@@ -68,7 +68,7 @@ public record Selection(List<Version> winners, List<String> participants, boolea
     }
 
     public boolean includesSite(String site) {
-        return winners.stream().anyMatch(winner -> winner.site().equals(site));
+        return anyMatch(winners, winner -> winner.site().equals(site));
     }
 
     /** Returns the winners that determine the offset at {@code site}. */
@@ -80,7 +80,7 @@ public record Selection(List<Version> winners, List<String> participants, boolea
 
     /** Returns whether the furthest winner of a lineage is current. Otherwise the lowest is. */
     boolean takesFurthest() {
-        return !isIndependent() && winners.stream().noneMatch(Version::fallback);
+        return !isIndependent() && !anyMatch(winners, Version::fallback);
     }
 
     static Lineage joinLineages(List<Version> versions) {
@@ -106,10 +106,21 @@ public record Selection(List<Version> winners, List<String> participants, boolea
         return true;
     }
 
+    /** See {@link #filter}. */
+    static <T> boolean anyMatch(List<T> elements, Predicate<T> predicate) {
+        for (int index = 0; index < elements.size(); index++) {
+            if (predicate.test(elements.get(index))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** A stream would take most of an event's time, because the lists are so short. */
-    static <T> List<T> filter(List<T> elements, Predicate<T> predicate) {
+    public static <T> List<T> filter(List<T> elements, Predicate<T> predicate) {
         List<T> selected = new ArrayList<>(elements.size());
-        for (T element : elements) {
+        for (int index = 0; index < elements.size(); index++) {
+            T element = elements.get(index);
             if (predicate.test(element)) {
                 selected.add(element);
             }

@@ -9,6 +9,9 @@ public record VersionVector(Map<String, Long> counters) {
     public static final VersionVector EMPTY = new VersionVector(Map.of());
 
     public static VersionVector of(Map<String, Long> counters) {
+        if (counters.isEmpty()) {
+            return EMPTY;
+        }
         return new VersionVector(counters.entrySet().stream()
                 .collect(Collectors.toUnmodifiableMap(entry -> entry.getKey().intern(), Map.Entry::getValue)));
     }
@@ -19,7 +22,8 @@ public record VersionVector(Map<String, Long> counters) {
 
     /** Returns whether no counter of {@code other} is higher. */
     public boolean includes(VersionVector other) {
-        return equals(other)
+        return other.counters.isEmpty()
+                || equals(other)
                 || other.counters.entrySet().stream().allMatch(entry -> getCounter(entry.getKey()) >= entry.getValue());
     }
 

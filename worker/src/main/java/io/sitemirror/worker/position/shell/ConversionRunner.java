@@ -94,8 +94,13 @@ final class ConversionRunner {
                         waits.entrySet().iterator();
                 entries.hasNext(); ) {
             Map.Entry<TrackedPosition, Wait> entry = entries.next();
+            if (entry.getValue().sinceNanos >= oldestNanos) {
+                // While a broker is slow, reading the row of each waiting position would take a twentieth of the
+                // thread.
+                continue;
+            }
             if (isWaiting(entry.getKey())) {
-                oldestNanos = Math.min(oldestNanos, entry.getValue().sinceNanos);
+                oldestNanos = entry.getValue().sinceNanos;
             } else {
                 entry.getKey().group.convertingCount--;
                 entries.remove();

@@ -1,6 +1,7 @@
 package io.sitemirror.worker.position.shell;
 
 import io.sitemirror.worker.position.core.Checkpoint;
+import io.sitemirror.worker.position.core.Selection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,10 +19,10 @@ final class InexactCommits {
 
     /** Records the {@code current} checkpoints of {@code position}. */
     void updatePosition(TrackedPosition position, List<Checkpoint> current) {
-        List<Checkpoint> inexact = current.stream()
-                .filter(checkpoint ->
-                        !checkpoint.progress().exact() && !checkpoint.version().seed())
-                .toList();
+        List<Checkpoint> inexact = Selection.filter(
+                current,
+                checkpoint ->
+                        !checkpoint.progress().exact() && !checkpoint.version().seed());
         if (inexact.isEmpty()) {
             entries.remove(position);
             return;

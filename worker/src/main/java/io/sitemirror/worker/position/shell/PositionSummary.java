@@ -88,7 +88,7 @@ final class PositionSummary {
                 translation.local().kind() == LocalPosition.Kind.UNVALIDATED
                         && translation.getState() != TranslationState.SEEDED);
         setState(position, translation.getState(), translation.getSource());
-        if (position.readPosition().awaitedCheckpoint != null) {
+        if (position.group.awaitsCheckpoint(position.index)) {
             // The translation is that of an earlier checkpoint.
             setPending(position);
         }

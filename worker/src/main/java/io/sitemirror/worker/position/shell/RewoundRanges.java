@@ -22,7 +22,7 @@ final class RewoundRanges {
      */
     static @Nullable String updateRewoundEnd(TrackedPosition tracked, Position position, List<Checkpoint> current) {
         long endOffset = tracked.rewoundEndOffset;
-        if (endOffset == 0 && position.checkpoints.size() < 2) {
+        if (endOffset == 0 && hasEqualRewinds(position.checkpoints)) {
             return null;
         }
         Map<VersionVector, Checkpoint> furthest = new HashMap<>();
@@ -50,6 +50,19 @@ final class RewoundRanges {
             tracked.group.owner.blocksToStore.add(tracked.group.assignBlock(tracked));
         }
         return lowest != null && replaying ? lowest.getSite() : null;
+    }
+
+    private static boolean hasEqualRewinds(List<Checkpoint> checkpoints) {
+        for (int index = 1; index < checkpoints.size(); index++) {
+            if (!checkpoints
+                    .get(index)
+                    .getLineage()
+                    .rewinds()
+                    .equals(checkpoints.get(0).getLineage().rewinds())) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Estimates the origin offset of a commit that {@code translation} lowers before it has become a checkpoint. */
