@@ -100,10 +100,35 @@ class GroupConflictTest extends TwoPartitionScenario {
         resetPosition(east, BUSY, 20);
         mesh.advanceSeconds(10);
 
-        expectFailure(
-                "reset-ends-conflict-in-other-topic",
-                "but was: 600L",
-                () -> assertThat(fetchPosition(north, IDLE)).isEqualTo(100));
+        assertPositions(IDLE, 100, 100, 100);
+    }
+
+    @Test
+    void resetThatEndsTheConflictRaisesNoPartitionThatKafkasToolHasRewound() {
+        commitPosition(east, IDLE, 700);
+        leaveGroup(east);
+        east.coordinator.resetOffset(GROUP, getPartition(east, IDLE), 600 + east.getShift(ORIGIN));
+        mesh.advanceSeconds(10);
+
+        resetPosition(east, BUSY, 20);
+        mesh.advanceSeconds(10);
+
+        assertPositions(IDLE, 100, 100, 100);
+    }
+
+    @Test
+    void resetThatEndsTheConflictRaisesNoPartitionThatHasAdvancedSinceItsReset() {
+        leaveGroup(east);
+        resetPosition(east, IDLE, 10);
+        joinGroup(east);
+        commitPosition(east, IDLE, 700);
+        leaveGroup(east);
+        assertThat(fetchPosition(north, IDLE)).isEqualTo(100);
+
+        resetPosition(east, BUSY, 20);
+        mesh.advanceSeconds(10);
+
+        assertPositions(IDLE, 100, 100, 100);
     }
 
     @ParameterizedTest

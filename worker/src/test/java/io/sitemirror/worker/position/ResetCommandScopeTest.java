@@ -130,6 +130,35 @@ class ResetCommandScopeTest {
         assertThat(readNextRecord(east)).isEqualTo(10);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"north", "east"})
+    void resetThatEndsAConflictRaisesNoPositionInARecreatedTopic(String siteName) {
+        OriginPartition returns = new OriginPartition("north", "returns", 0);
+        north.addPartition(returns.topic());
+        north.findLog(returns).appendRecords(100);
+        recreateTopicAfter(100);
+        for (CopyingSite site : List.of(north, east)) {
+            NumberedLog log = site.findLog(returns);
+            site.coordinator.commitOffset(GROUP, log.partition, new OffsetAndMetadata(20, Optional.of(0), ""));
+        }
+        mesh.advanceSeconds(15);
+        assertThat(east.getProblemKinds()).contains("position_conflict");
+        NumberedLog orders = east.findLog(PARTITION);
+        runMember(east, orders.toOffset(orders.getEndIndex()));
+
+        CopyingSite site = mesh.getSite(siteName);
+        NumberedLog log = site.findLog(returns);
+        new SimulatedCommands(mesh).resetOffset(site, GROUP, log.partition, log.toOffset(0));
+        mesh.advanceSeconds(15);
+
+        assertThat(east.getProblemKinds()).doesNotContain("position_conflict");
+        assertThat(north.coordinator
+                        .fetchOffset(GROUP, north.findLog(PARTITION).partition)
+                        .offset())
+                .isZero();
+        assertThat(readNextRecord(east)).isEqualTo(100);
+    }
+
     private void recreateTopicAfter(int offset) {
         runMember(north, offset);
         north.recreateTopic(PARTITION.topic());

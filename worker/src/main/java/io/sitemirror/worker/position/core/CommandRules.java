@@ -4,6 +4,7 @@ import io.sitemirror.worker.position.core.Position.Flag;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Applies the explicit decisions of operators and record filters. */
 public final class CommandRules {
@@ -26,7 +27,8 @@ public final class CommandRules {
     }
 
     /** A reset that ends the group's conflict chooses no site for its other partitions, so those get the lowest position. */
-    static void applyReset(GroupUpdate update, Position position, long timeMs) {
+    static void applyReset(GroupUpdate update, Position position, GroupEvent.ResetCommand command) {
+        long timeMs = command.timeMs();
         supersedeWithOffset(update, position, timeMs);
         List<String> conflictSites = update.group.conflictSites;
         if (conflictSites.isEmpty()) {
@@ -36,18 +38,25 @@ public final class CommandRules {
         if (update.group.updateConflictSites()) {
             update.changePositions(position.partition, other -> {
                 Selection selection = Selection.of(other.listVersions(), update.settings, conflictSites);
-                if (selection.isConflict() && !isResetLocally(update, other)) {
-                    supersedeWithLowest(update, other, selection.winners(), timeMs);
+                if (selection.isConflict() && !hasCommandOffset(update, other)) {
+                    supersedeWithLowest(
+                            update, other, selection.winners(), command.topics().get(other.partition.topic()), timeMs);
                 }
             });
             update.invalidatePositions(0);
         }
     }
 
-    /** Returns whether a rewind of this site supersedes the versions of all others. */
-    private static boolean isResetLocally(GroupUpdate update, Position position) {
-        return Selection.of(position.listVersions(), update.settings).winners().stream()
-                .allMatch(winner -> winner.site().equals(update.site));
+    /**
+     * Returns whether an earlier reset command at this site has set the offset, and no consumer has committed since. Other
+     * rewinds have {@link Version#baseRewinds}.
+     */
+    private static boolean hasCommandOffset(GroupUpdate update, Position position) {
+        return update.group.facts.distinguishesResets()
+                && position.resetCount > 0
+                && position.resetCount < CommitRules.MAX_RESET_COUNT
+                && Selection.of(position.listVersions(), update.settings).winners().stream()
+                        .allMatch(winner -> winner.site().equals(update.site) && winner.baseRewinds() == null);
     }
 
     private static void supersedeWithOffset(GroupUpdate update, Position position, long timeMs) {
@@ -129,26 +138,46 @@ public final class CommandRules {
             position.overlap = null;
             return;
         }
-        supersedeWithLowest(update, position, selection.listCandidates(update.site), timeMs);
+        supersedeWithLowest(update, position, selection.listCandidates(update.site), null, timeMs);
     }
 
-    /** The local offset takes the place of the lowest of {@code versions} if those cannot be compared yet. */
+    /**
+     * The local offset takes the place of the lowest of {@code versions} if those cannot be compared yet.
+     *
+     * @param topic orders the checkpoints of a recreated origin topic, or null
+     */
     private static void supersedeWithLowest(
-            GroupUpdate update, Position position, List<Version> versions, long timeMs) {
-        List<Checkpoint> candidates = position.listCheckpoints(versions);
-        boolean comparable = candidates.stream()
-                        .map(checkpoint -> checkpoint.progress().position().topicId())
-                        .distinct()
-                        .count()
-                == 1;
-        if (position.pendingCommit == null && comparable) {
-            Checkpoint lowest = Collections.min(
-                    candidates,
-                    Comparator.comparingLong(
-                            checkpoint -> checkpoint.progress().position().offset()));
+            GroupUpdate update, Position position, List<Version> versions, @Nullable TopicView topic, long timeMs) {
+        Checkpoint lowest =
+                position.pendingCommit == null ? findLowest(position.listCheckpoints(versions), topic) : null;
+        if (lowest != null) {
             supersedeAll(update, position, lowest, timeMs);
         } else {
             supersedeWithOffset(update, position, timeMs);
         }
+    }
+
+    /** A former topic precedes the current one. Several former topics have no known order, so the start precedes them all. */
+    private static @Nullable Checkpoint findLowest(List<Checkpoint> checkpoints, @Nullable TopicView topic) {
+        List<Checkpoint> former = Selection.filter(
+                checkpoints,
+                checkpoint -> topic != null
+                        && !checkpoint.progress().position().topicId().equals(topic.originId()));
+        List<Checkpoint> candidates = former.isEmpty() ? checkpoints : former;
+        long topicCount = candidates.stream()
+                .map(checkpoint -> checkpoint.progress().position().topicId())
+                .distinct()
+                .count();
+        if (topicCount == 1) {
+            return Collections.min(
+                    candidates,
+                    Comparator.comparingLong(
+                            checkpoint -> checkpoint.progress().position().offset()));
+        }
+        if (topic == null || candidates.isEmpty()) {
+            return null;
+        }
+        Progress start = Progress.createStart(topic, topic.originSite()).withGaps(List.of());
+        return new Checkpoint(candidates.get(0).version(), start, "", 0);
     }
 }

@@ -2,6 +2,7 @@ package io.sitemirror.worker.position.core;
 
 import io.sitemirror.client.OriginPosition;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -163,8 +164,13 @@ public sealed interface GroupEvent {
     record ReplayChecked(TopicPartition partition, long recordOffset, long replayEndOffset, long timeMs)
             implements PositionEvent {}
 
-    /** {@code reset-offsets}: the committed offset is a rewind that supersedes all known checkpoints, even if it is unchanged. */
-    record ResetCommand(TopicPartition partition, long timeMs) implements PositionEvent {}
+    /**
+     * {@code reset-offsets}: the committed offset is a rewind that supersedes all known checkpoints, even if it is unchanged.
+     *
+     * @param topics the catalog's entries for the group's topics, by local name
+     */
+    record ResetCommand(TopicPartition partition, Map<String, TopicView> topics, long timeMs)
+            implements PositionEvent {}
 
     /**
      * {@code failover --to} this site. It acknowledges deletions, and lets an owner take the other sites' positions.

@@ -97,7 +97,7 @@ public final class GroupMachine {
         } else if (event instanceof GroupEvent.ReplayChecked checked) {
             CommandRules.applyReplayCheck(update, position, checked);
         } else if (event instanceof GroupEvent.ResetCommand command) {
-            CommandRules.applyReset(update, position, command.timeMs());
+            CommandRules.applyReset(update, position, command);
         } else if (event instanceof GroupEvent.RewindCommand command) {
             CommandRules.supersedeAll(update, position, command.checkpoint(), command.timeMs());
         } else if (!(event instanceof GroupEvent.PositionOpened)) {

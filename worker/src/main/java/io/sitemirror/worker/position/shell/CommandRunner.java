@@ -3,8 +3,10 @@ package io.sitemirror.worker.position.shell;
 import io.sitemirror.worker.position.core.GroupEvent;
 import io.sitemirror.worker.position.core.Position;
 import io.sitemirror.worker.position.core.Seed;
+import io.sitemirror.worker.position.core.TopicView;
 import io.sitemirror.worker.proto.GroupCommand;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -132,8 +134,13 @@ final class CommandRunner {
             partitions.add(partition);
         }
         long timeMs = table.clock.getCurrentTimeMillis();
-        partitions.forEach(partition ->
-                table.applyEvent(Objects.requireNonNull(group), new GroupEvent.ResetCommand(partition, timeMs)));
+        Map<String, TopicView> topics = new HashMap<>();
+        for (TrackedPosition position : group == null ? List.<TrackedPosition>of() : group.listTracked()) {
+            topics.computeIfAbsent(
+                    position.partition.topic(), topic -> PartitionView.findTopic(table.getScope(), topic));
+        }
+        partitions.forEach(partition -> table.applyEvent(
+                Objects.requireNonNull(group), new GroupEvent.ResetCommand(partition, topics, timeMs)));
         return "";
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.BeforeEach;
@@ -204,7 +205,7 @@ class GroupMachineTest {
     void resetCommandToTheUnchangedOffsetIsARewind() {
         mesh.isolateSite(north);
         north.commitOffset(FIRST, 400);
-        east.applyEvent(new GroupEvent.ResetCommand(FIRST, east.log.timeMs));
+        east.applyEvent(new GroupEvent.ResetCommand(FIRST, Map.of(), east.log.timeMs));
         mesh.restoreLinks();
         mesh.advanceSeconds(10);
 
