@@ -18,5 +18,23 @@ So it does in an idle partition whose trial checkpoint arrives after the overrid
 
 **Tests.** `TrialRunTest`, and the episode `TRIAL` of `GroupDecisionSimulationTest`. `caughtUpProductionThatRestartsBeforeItDiscoversATopicFindsItsLogStart` is expected to fail.
 
-**A trial that commits only in the new topic** is taken for such a group, and production skips what it has read; an independent test showed that in 10 of 10 runs. Without the condition it does not, but `GroupMovesIT` requires the position in the same history.
-Exporting each site's subscription would separate the two if the trial subscribes to production's topics, which was not tried. `productionThatDiscoversTheOnlyTopicOfATrialFindsItsLogStart` is expected to fail.
+## A trial that commits only in the new topic
+
+**Found by** an independent test of the condition above, in 10 of 10 runs: production skipped what the trial had read.
+
+**Cause.** The condition needed a commit of the trial in one of production's topics, and a trial commits nothing where production is caught up.
+
+**Fix.** Two further kinds of evidence keep the seed.
+
+| Evidence | Covers |
+|---|---|
+| Members have subscribed to a topic in which another site has committed. The group's facts carry that as the trait `SHARES_TOPICS`, one new optional field. | A trial with production's subscription |
+| The new topic's name differs from one of the members' only by its origin and trailing digits, which is how seeds guess a pattern too | A trial of only `orders-2` beside `orders-1` |
+
+Exporting each site's subscription was rejected by reasoning: it multiplies the largest part of the facts by the number of sites, for one bit of information.
+
+**Cost.** The trait stays. A group that has moved once, and later reads different topics at two sites, keeps the seed of a new topic for 315 s where it has members that do not read it. A worker of 0.3.0 neither sets nor uses the trait.
+
+**What remains.** A trial that subscribes only to a new topic with an unrelated name has the history of `GroupMovesIT.activeGroupKeepsItsPositionAndReceivesThoseOfOtherTopics`, which requires the position. A trial that joins before any checkpoint of production has arrived sets no trait.
+
+**Tests.** `TrialRunTest.productionThatDiscoversTheOnlyTopicOfATrialFindsItsLogStart` and `productionFindsTheLogStartOfANumberedSiblingThatATrialReadsAlone` failed before.

@@ -265,6 +265,21 @@ class TrialRunTest extends TwoPartitionScenario {
         assertThat(fetchNewTopicPosition(north)).isEqualTo(50);
     }
 
+    @Test
+    void productionFindsTheLogStartOfANumberedSiblingThatATrialReadsAlone() {
+        joinGroup(north);
+        runProduction(2);
+        mesh.sites.forEach(site -> SeedingTest.addCopies(site, "orders2"));
+        TopicPartition sibling = new TopicPartition("harbor.orders2", 0);
+        east.coordinator.setSubscribedTopics(GROUP, List.of(sibling.topic()));
+        east.coordinator.commitOffset(
+                GROUP, sibling, new OffsetAndMetadata(50 + east.getShift("harbor"), Optional.of(0), ""));
+
+        mesh.advanceSeconds(5);
+
+        assertThat(north.coordinator.fetchOffset(GROUP, sibling).offset()).isEqualTo(north.getShift("harbor"));
+    }
+
     /** Production is caught up, so the trial commits only in the new topic. */
     @Test
     void productionThatDiscoversTheOnlyTopicOfATrialFindsItsLogStart() {
@@ -276,11 +291,13 @@ class TrialRunTest extends TwoPartitionScenario {
                 GROUP, NEW_TOPIC, new OffsetAndMetadata(50 + east.getShift("harbor"), Optional.of(0), ""));
 
         mesh.advanceSeconds(5);
+        assertThat(fetchNewTopicPosition(north)).isZero();
 
-        expectFailure(
-                "trial-kept-in-other-partitions",
-                "but was: 50L",
-                () -> assertThat(fetchNewTopicPosition(north)).isZero());
+        leaveGroup(east);
+        mesh.sites.forEach(SimulatedSite::killWorkers);
+        mesh.restoreAll();
+        runProduction(10);
+        assertThat(fetchNewTopicPosition(north)).isZero();
     }
 
     private void runTrialInNewTopic(long busyPosition) {

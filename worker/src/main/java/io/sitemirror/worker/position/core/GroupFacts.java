@@ -47,7 +47,9 @@ public record GroupFacts(
         /** It has committed a leader epoch. */
         COMMITS_EPOCHS,
         /** It is a Kafka Streams application with internal topics. */
-        STATEFUL_STREAMS
+        STATEFUL_STREAMS,
+        /** Its members at one site have subscribed to a topic in which another site has committed. */
+        SHARES_TOPICS
     }
 
     public GroupFacts {

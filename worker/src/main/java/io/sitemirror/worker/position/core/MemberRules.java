@@ -45,6 +45,9 @@ final class MemberRules {
             if (subscribed && position.hasOffset()) {
                 position.setFlag(Flag.USED, true);
             }
+            if (subscribed && hasOtherSitesCommit(position, update.site)) {
+                group.facts = group.facts.addTrait(GroupFacts.Trait.SHARES_TOPICS);
+            }
             position.clearFlags(Flag.OVERWRITTEN);
             if (subscribed
                     && position.hasOwnCommit()
@@ -63,6 +66,15 @@ final class MemberRules {
             update.write(
                     position, GroupListener.PLAN | (urgent ? GroupListener.STORE | GroupListener.STORE_AT_ONCE : 0), 0);
         }
+    }
+
+    private static boolean hasOtherSitesCommit(Position position, String site) {
+        for (Checkpoint checkpoint : position.checkpoints) {
+            if (!checkpoint.getSite().equals(site) && !checkpoint.version().seed()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Members keep the offsets of a group that has commits from expiring, even if they commit nothing. */

@@ -137,14 +137,19 @@ public final class OffsetPlanner {
     }
 
     /**
-     * Returns whether the run at {@code otherSite} reads one of the members' topics, or another origin of one. Otherwise it is no
-     * trial of their application.
+     * Returns whether the run at {@code otherSite} may read one of the members' topics, or a topic whose name differs from one
+     * only by its origin and trailing digits. Otherwise it is no trial of their application.
      */
     private static boolean sharesSubscription(Group group, Position position, String otherSite, LogView log) {
         Set<String> memberTopics = group.local.memberTopics;
         TopicView topic = log.findTopic();
-        String originName = topic == null ? position.partition.topic() : topic.originName();
-        return memberTopics.stream().anyMatch(name -> name.equals(originName) || name.endsWith("." + originName))
+        String stem =
+                SeedSelector.removeTrailingDigits(topic == null ? position.partition.topic() : topic.originName());
+        // A trial commits nothing in a topic in which the members are caught up.
+        return group.facts.traits().contains(GroupFacts.Trait.SHARES_TOPICS)
+                || memberTopics.stream()
+                        .map(SeedSelector::removeTrailingDigits)
+                        .anyMatch(name -> name.equals(stem) || name.endsWith("." + stem))
                 || IntStream.range(0, group.getIndexLimit())
                         .filter(index -> group.hasPosition(index)
                                 && memberTopics.contains(

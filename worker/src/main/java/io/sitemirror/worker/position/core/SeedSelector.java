@@ -199,7 +199,7 @@ public final class SeedSelector {
                 .map(TopicView::originName)
                 .collect(Collectors.toCollection(TreeSet::new));
         List<String> shortened = new ArrayList<>();
-        prefixes.forEach(name -> shortened.add(TRAILING_DIGITS.matcher(name).replaceFirst("")));
+        prefixes.forEach(name -> shortened.add(removeTrailingDigits(name)));
         if (prefixes.size() > 1) {
             int commonLength = Arrays.mismatch(
                     prefixes.first().toCharArray(), prefixes.last().toCharArray());
@@ -209,6 +209,10 @@ public final class SeedSelector {
                 .filter(prefix -> prefix.length() >= MIN_PREFIX_LENGTH)
                 .forEach(prefixes::add);
         return prefixes;
+    }
+
+    static String removeTrailingDigits(String name) {
+        return TRAILING_DIGITS.matcher(name).replaceFirst("");
     }
 
     private List<String> findSimilarNewTopics() {

@@ -31,6 +31,7 @@ final class FactsCodec {
                 .setSubscriptionUnknown(facts.traits().contains(Trait.SUBSCRIPTION_UNKNOWN))
                 .setCommitsEpochs(facts.traits().contains(Trait.COMMITS_EPOCHS))
                 .setStatefulStreams(facts.traits().contains(Trait.STATEFUL_STREAMS))
+                .setSharesTopics(facts.traits().contains(Trait.SHARES_TOPICS))
                 .setActiveUntilMs(facts.activeUntilMs())
                 .putAllRuns(new TreeMap<>(facts.runs().counters()))
                 .putAllDeletions(new TreeMap<>(facts.deletions().counters()))
@@ -40,10 +41,16 @@ final class FactsCodec {
 
     static GroupFacts decodeFacts(ReplicatedGroup message) {
         Map<Trait, Boolean> traits = Map.of(
-                Trait.SUBSCRIBES, message.getSubscribes(),
-                Trait.SUBSCRIPTION_UNKNOWN, message.getSubscriptionUnknown(),
-                Trait.COMMITS_EPOCHS, message.getCommitsEpochs(),
-                Trait.STATEFUL_STREAMS, message.getStatefulStreams());
+                Trait.SUBSCRIBES,
+                message.getSubscribes(),
+                Trait.SUBSCRIPTION_UNKNOWN,
+                message.getSubscriptionUnknown(),
+                Trait.COMMITS_EPOCHS,
+                message.getCommitsEpochs(),
+                Trait.STATEFUL_STREAMS,
+                message.getStatefulStreams(),
+                Trait.SHARES_TOPICS,
+                message.getSharesTopics());
         return new GroupFacts(
                 message.getGeneration(),
                 internNames(message.getTopicsList()),
