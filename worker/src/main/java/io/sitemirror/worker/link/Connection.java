@@ -46,6 +46,11 @@ public interface Connection {
         return 0;
     }
 
+    /** Returns for how long no message has waited for the budget or the socket, or 0 if that is unknown. */
+    default long getIdleNanos() {
+        return 0;
+    }
+
     /** Closes the connection after queued messages. The handler receives no further call. */
     void close();
 }

@@ -6,24 +6,32 @@ import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.EnumSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.DoubleSupplier;
 
 /**
  * Selects the compression of each payload of one connection.
  *
- * <p>On a link with a budget, a large payload is sent as columns if samples have shown them to be smaller. Any link is the
- * limit while the sender waits for it longer than for records, and at least a fifth as long as it encodes. The samples
- * then select the zstd level too, and smaller gains count while the sender waits four times as long as it encodes. The
- * topics of a payload that did not shrink may send a multiple of its size uncompressed before they are compressed again.
+ * <p>A large payload is sent as columns if samples have shown them to be smaller, and the link has a budget or is the limit.
+ * It is the limit while the sender waits for it longer than for records, and at least a fifth as long as it encodes.
+ *
+ * <p>A higher zstd level must save a larger part of the bytes than the part of the time in which the link is idle. A cheaper
+ * level could gain at most that time, so the level never makes a sender slower that lacks CPU time.
+ *
+ * <p>The topics of a payload that did not shrink may send a multiple of its size uncompressed before they are compressed again.
  */
 final class CompressionPolicy {
-    /** Higher levels start with this much spare time and end with none. */
+    /** The link becomes the limit with this much spare time, and stays it until none is left. */
     private static final long MAX_SPARE_NANOS = Duration.ofMillis(300).toNanos();
 
     private static final int IDLE_TIME_WEIGHT = 5;
+    private static final int BLOCKED_TIME_WEIGHT = 5;
+    private static final double MIN_LEVEL_GAIN = 0.02;
+
+    /** Higher levels rarely gain more than this, so they are not sampled for a link with more idle time. */
+    private static final double MAX_LEVEL_GAIN = 0.2;
 
     /** A sample of all levels takes as long as up to six payloads. Its interval doubles up to the maximum. */
     private static final long MIN_SAMPLE_INTERVAL_BYTES = 4 << 20;
@@ -52,20 +60,25 @@ final class CompressionPolicy {
     private static final class Selector {
         private final Map<Compression, Double> sampleSizes = new EnumMap<>(Compression.class);
         private final Set<Compression> candidates;
-
-        /** A higher level replaces a lower one only if its samples are smaller by this fraction. */
-        private final double minGain;
-
-        private Compression compression = Compression.FAST_COLUMNS;
         private long sampleIntervalBytes;
         private long unsampledBytes;
 
-        Selector(Compression strongest, double minGain) {
+        Selector(Compression strongest) {
             candidates = EnumSet.range(Compression.FAST, strongest);
-            this.minGain = minGain;
         }
 
-        Plan planPayload(long size, Object2LongMap<String> sizesByTopic) {
+        /** A higher level replaces a lower one only if its samples are smaller by the fraction {@code minGain}. */
+        Plan planPayload(long size, double minGain, Object2LongMap<String> sizesByTopic) {
+            Compression compression = Compression.FAST_COLUMNS;
+            double smallestSize = Double.POSITIVE_INFINITY;
+            for (Map.Entry<Compression, Double> sample : sampleSizes.entrySet()) {
+                // Columns need no minimum gain, which one sample of an incompressible topic would hide for long.
+                if (sample.getValue()
+                        < (sample.getKey().compareTo(Compression.FAST_COLUMNS) <= 0 ? 1 : 1 - minGain) * smallestSize) {
+                    compression = sample.getKey();
+                    smallestSize = sample.getValue();
+                }
+            }
             unsampledBytes += size;
             return new Plan(
                     compression, unsampledBytes >= sampleIntervalBytes ? startSample() : Set.of(), sizesByTopic);
@@ -75,17 +88,11 @@ final class CompressionPolicy {
             if (!sizes.keySet().containsAll(candidates)) {
                 return;
             }
-            double smallestSize = Double.POSITIVE_INFINITY;
             for (Compression candidate : candidates) {
-                double size = sampleSizes.merge(
+                sampleSizes.merge(
                         candidate,
                         (double) sizes.getOrDefault(candidate, 0),
                         (previous, current) -> PREVIOUS_SAMPLES_WEIGHT * previous + current);
-                // Columns need no minimum gain, which one sample of an incompressible topic would hide for long.
-                if (size < (candidate == Compression.FAST_COLUMNS ? 1 : 1 - minGain) * smallestSize) {
-                    compression = candidate;
-                    smallestSize = size;
-                }
             }
         }
 
@@ -97,43 +104,22 @@ final class CompressionPolicy {
         }
     }
 
-    /** A condition under which CPU time is spent on a smaller size. */
-    private static final class Tier {
-        private final int blockedTimeWeight;
-        private final int encodingTimeWeight;
-        private final Selector selector;
-        private long spareNanos;
-        private boolean active;
-
-        Tier(int blockedTimeWeight, int encodingTimeWeight, double minGain) {
-            this.blockedTimeWeight = blockedTimeWeight;
-            this.encodingTimeWeight = encodingTimeWeight;
-            selector = new Selector(Compression.STRONG_COLUMNS, minGain);
-        }
-
-        void addSpareTime(long nanos) {
-            spareNanos = Math.max(0, Math.min(spareNanos + nanos, MAX_SPARE_NANOS));
-            active = spareNanos == MAX_SPARE_NANOS || (active && spareNanos > 0);
-        }
-    }
-
-    private final Selector budgetedLink = new Selector(Compression.FAST_COLUMNS, /* minGain= */ 0);
-    private final Tier limitedLink =
-            new Tier(/* blockedTimeWeight= */ 5, /* encodingTimeWeight= */ 1, /* minGain= */ 0.04);
-    private final Tier idleEncoder =
-            new Tier(/* blockedTimeWeight= */ 1, /* encodingTimeWeight= */ 4, /* minGain= */ 0.02);
-    private final List<Tier> tiers = List.of(limitedLink, idleEncoder);
+    private final Selector columnSelector = new Selector(Compression.FAST_COLUMNS);
+    private final Selector levelSelector = new Selector(Compression.STRONG_COLUMNS);
     private final Object2LongOpenHashMap<String> rawAllowancesByTopic = new Object2LongOpenHashMap<>();
-
     private final BooleanSupplier hasBudget;
+    private final DoubleSupplier linkIdleFraction;
+    private long spareNanos;
+    private boolean linkLimited;
 
-    CompressionPolicy(BooleanSupplier hasBudget) {
+    CompressionPolicy(BooleanSupplier hasBudget, DoubleSupplier linkIdleFraction) {
         this.hasBudget = hasBudget;
+        this.linkIdleFraction = linkIdleFraction;
     }
 
     /** Records that the sender had output that the link did not accept. */
     void addBlockedTime(long nanos) {
-        tiers.forEach(tier -> tier.addSpareTime(tier.blockedTimeWeight * nanos));
+        addSpareTime(BLOCKED_TIME_WEIGHT * nanos);
     }
 
     /** Records that the sender had no records, so the link is not what limits it. */
@@ -142,11 +128,7 @@ final class CompressionPolicy {
     }
 
     void addEncodingTime(long nanos) {
-        tiers.forEach(tier -> tier.addSpareTime(-tier.encodingTimeWeight * nanos));
-    }
-
-    boolean isEncoderIdle() {
-        return idleEncoder.active;
+        addSpareTime(-nanos);
     }
 
     Plan planPayload(Object2LongMap<String> sizesByTopic) {
@@ -158,18 +140,18 @@ final class CompressionPolicy {
             incompressibleSize += rawAllowancesByTopic.getLong(entry.getKey()) >= size ? size : 0;
         }
         if (incompressibleSize
-                > (limitedLink.active ? LINK_LIMITED_RAW_PAYLOAD_FRACTION : RAW_PAYLOAD_FRACTION) * payloadSize) {
+                > (linkLimited ? LINK_LIMITED_RAW_PAYLOAD_FRACTION : RAW_PAYLOAD_FRACTION) * payloadSize) {
             sizesByTopic.forEach((topic, size) -> rawAllowancesByTopic.addTo(topic, -size));
             return new Plan(Compression.NONE, Set.of(), sizesByTopic);
         }
         if (payloadSize < MIN_COLUMNS_SIZE
-                || !(limitedLink.active || hasBudget.getAsBoolean())
+                || !(linkLimited || hasBudget.getAsBoolean())
                 || incompressibleSize > RAW_PAYLOAD_FRACTION * payloadSize) {
             return new Plan(Compression.FAST, Set.of(), sizesByTopic);
         }
-        Selector selector =
-                !limitedLink.active ? budgetedLink : (idleEncoder.active ? idleEncoder : limitedLink).selector;
-        return selector.planPayload(payloadSize, sizesByTopic);
+        double minGain = Math.max(MIN_LEVEL_GAIN, linkIdleFraction.getAsDouble());
+        return (minGain < MAX_LEVEL_GAIN ? levelSelector : columnSelector)
+                .planPayload(payloadSize, minGain, sizesByTopic);
     }
 
     /** Records that {@code size} bytes of the payload of {@code plan} became {@code encodedSize} bytes. */
@@ -189,7 +171,12 @@ final class CompressionPolicy {
 
     /** Records the size of one payload with several compressions. */
     void addSample(Map<Compression, Integer> sizes) {
-        budgetedLink.addSample(sizes);
-        tiers.forEach(tier -> tier.selector.addSample(sizes));
+        columnSelector.addSample(sizes);
+        levelSelector.addSample(sizes);
+    }
+
+    private void addSpareTime(long nanos) {
+        spareNanos = Math.max(0, Math.min(spareNanos + nanos, MAX_SPARE_NANOS));
+        linkLimited = spareNanos == MAX_SPARE_NANOS || (linkLimited && spareNanos > 0);
     }
 }

@@ -26,8 +26,11 @@ final class FrameSender {
     private static final int MAX_FULL_PAYLOAD_SIZE = 1200 << 10;
     private static final int MAX_PENDING_JOB_COUNT = 3;
 
-    /** Payloads shrink if one blocks the connection for longer, because live records wait behind it. */
-    private static final Duration MAX_BLOCKED_TIME = Duration.ofMillis(50);
+    /** The time that a payload may take on the link. A larger one compresses better, but live records wait behind it. */
+    private static final Duration MAX_PAYLOAD_DURATION = Duration.ofMillis(100);
+
+    /** Parallel jobs delay live records, so they start only if the link is idle for more than this part of the time. */
+    private static final double MIN_PARALLEL_IDLE_FRACTION = 0.01;
 
     /** Each partly sent batch holds a decompressor, whose window can have several MiB outside the heap. */
     static final int MAX_OPEN_BATCH_COUNT = 8;
@@ -46,10 +49,11 @@ final class FrameSender {
     private final BooleanSupplier isThrottled;
     private final CompressionPolicy compression;
     private final BacklogEstimator backlog = new BacklogEstimator();
+    private final LinkMeter link = new LinkMeter();
     private @Nullable Cancellable sendTimer;
     private boolean heartbeatDue;
+    private boolean writable = true;
     private CompressionPolicy.Plan payloadPlan;
-    private long blockedNanos;
     private long nextLivePayloadNanos;
 
     private int fullPayloadSize = MIN_FULL_PAYLOAD_SIZE;
@@ -70,8 +74,11 @@ final class FrameSender {
         this.isThrottled = isThrottled;
         scheduler = context.scheduler();
         pipeline = new EncodingPipeline(scheduler, context.compressionExecutor());
-        compression = new CompressionPolicy(() -> context.config().get().links().values().stream()
-                .anyMatch(link -> link.getRemoteSites(context.site()).contains(connection.getPeerSite())));
+        compression = new CompressionPolicy(
+                () -> context.config().get().links().values().stream()
+                        .anyMatch(
+                                config -> config.getRemoteSites(context.site()).contains(connection.getPeerSite())),
+                link::getIdleFraction);
         payloadPlan = compression.planPayload(Object2LongMaps.emptyMap());
         nextLivePayloadNanos = scheduler.getNanoTime();
         activity = new SenderActivity(connection.getPeerSite(), nextLivePayloadNanos);
@@ -155,8 +162,8 @@ final class FrameSender {
     }
 
     private boolean canStartJob() {
-        // A sender that mostly waits for the link takes one large job at a time, which compresses best.
-        boolean parallel = fullPayloadSize > 2 * MIN_FULL_PAYLOAD_SIZE && !compression.isEncoderIdle();
+        boolean parallel =
+                fullPayloadSize > 2 * MIN_FULL_PAYLOAD_SIZE && link.getIdleFraction() > MIN_PARALLEL_IDLE_FRACTION;
         return pipeline.getPendingJobCount() < (parallel ? MAX_PENDING_JOB_COUNT : 1)
                 && (unassignedBytes > 0 || heartbeatDue || canWriteBlock());
     }
@@ -169,6 +176,7 @@ final class FrameSender {
         sendTimer = null;
         if (canStartJob() && connection.isWritable()) {
             enterState(State.ENCODING);
+            writable = true;
             boolean firstJob = unassignedBytes == 0;
             if (firstJob) {
                 writePayload();
@@ -193,13 +201,16 @@ final class FrameSender {
     }
 
     private void sendFrames(CompressionPolicy.Plan plan, EncodingPipeline.Result result) {
+        // The connection reports its idle time only until the next message.
+        enterState(activity.getState());
         int encodedSize = 0;
         for (ByteBuf frame : result.frames()) {
             encodedSize += frame.readableBytes();
             connection.send(frame);
         }
         backlog.addEncodedBytes(encodedSize);
-        activity.addSentBytes(result.size(), encodedSize);
+        link.addPayloadBytes(result.size());
+        activity.addJob(result.size(), encodedSize);
         compression.addResult(plan, result.size(), encodedSize);
         if (!result.sampleSizes().isEmpty()) {
             compression.addSample(result.sampleSizes());
@@ -210,38 +221,41 @@ final class FrameSender {
     private void continueSending() {
         int unsentBytes = unassignedBytes + pipeline.getPendingBytes();
         connection.reportBacklog(backlog.getEncodedBytes(unsentBytes));
-        boolean writable = connection.isWritable();
-        if (readyStreams.isEmpty() && unsentBytes == 0) {
-            State waitingState = isThrottled.getAsBoolean() ? State.YIELDING_TO_POSITIONS : State.WAITING_FOR_FETCH;
-            enterState(backlog.getUnwrittenBytes() == 0 ? State.IDLE : waitingState);
-        } else if (!writable) {
-            enterState(State.WAITING_FOR_LINK);
-        } else {
-            enterState(unsentBytes > 0 || canWriteBlock() ? State.ENCODING : State.WAITING_FOR_CREDIT);
-        }
+        enterState(findLimit(unsentBytes));
+        writable = connection.isWritable();
         if (writable) {
             scheduleSend();
         }
     }
 
+    /** Returns what keeps the sender from starting a job. Pending jobs are no limit unless there is more to write. */
+    private State findLimit(int unsentBytes) {
+        if (unassignedBytes > 0 || canWriteBlock()) {
+            return State.ENCODING;
+        }
+        if (!readyStreams.isEmpty()) {
+            return State.WAITING_FOR_CREDIT;
+        }
+        if (backlog.getUnwrittenBytes() > 0) {
+            return isThrottled.getAsBoolean() ? State.YIELDING_TO_POSITIONS : State.WAITING_FOR_FETCH;
+        }
+        return unsentBytes > 0 ? State.ENCODING : State.IDLE;
+    }
+
     private void enterState(State nextState) {
         State state = activity.getState();
-        long elapsedNanos = activity.enterState(nextState, scheduler.getNanoTime());
+        long nowNanos = scheduler.getNanoTime();
+        long elapsedNanos = nowNanos - activity.getStateStartNanos();
+        long idleNanos = Math.min(elapsedNanos, connection.getIdleNanos());
+        link.addInterval(elapsedNanos, idleNanos);
+        activity.enterState(nextState, nowNanos, elapsedNanos - idleNanos);
         if (state == State.IDLE) {
             compression.addIdleTime(elapsedNanos);
-        } else if (state == State.ENCODING
-                || state == State.WAITING_FOR_FETCH
-                || state == State.YIELDING_TO_POSITIONS) {
-            compression.addEncodingTime(elapsedNanos);
-        } else if (state == State.WAITING_FOR_LINK) {
+        } else if (!writable) {
             compression.addBlockedTime(elapsedNanos);
-            blockedNanos += elapsedNanos;
-            if (blockedNanos > MAX_BLOCKED_TIME.toNanos()) {
-                blockedNanos = 0;
-                fullPayloadSize = Math.max(MIN_FULL_PAYLOAD_SIZE, fullPayloadSize / 2);
-            }
+        } else if (state != State.WAITING_FOR_CREDIT) {
+            compression.addEncodingTime(elapsedNanos);
         }
-        blockedNanos = nextState == State.WAITING_FOR_LINK ? blockedNanos : 0;
     }
 
     private OutboundStream takeNextStream() {
@@ -275,8 +289,9 @@ final class FrameSender {
         // Each job waits for two threads, so only large ones fill a fast link from a busy machine. They stay large
         // through a late fetch.
         int size = payload.getSize();
+        int maxSize = (int) Math.min(MAX_FULL_PAYLOAD_SIZE, link.estimatePayloadBytes(MAX_PAYLOAD_DURATION));
         if (size >= fullPayloadSize) {
-            fullPayloadSize = Math.min(MAX_FULL_PAYLOAD_SIZE, fullPayloadSize * 3 / 2);
+            fullPayloadSize = Math.max(MIN_FULL_PAYLOAD_SIZE, Math.min(maxSize, fullPayloadSize * 3 / 2));
         } else if (backlog.getUnwrittenBytes() < fullPayloadSize) {
             fullPayloadSize = Math.max(MIN_FULL_PAYLOAD_SIZE, Math.min(fullPayloadSize, size * 3 / 2));
         }

@@ -16,7 +16,8 @@ class CompressionPolicyTest {
     private static final long ONE_SECOND_NANOS = 1_000_000_000;
 
     private boolean hasBudget = true;
-    private final CompressionPolicy policy = new CompressionPolicy(() -> hasBudget);
+    private double linkIdleFraction = 1;
+    private final CompressionPolicy policy = new CompressionPolicy(() -> hasBudget, () -> linkIdleFraction);
 
     @Test
     void onlySamplesATopicThatDoesNotShrink() {
@@ -38,12 +39,13 @@ class CompressionPolicyTest {
     }
 
     @Test
-    void spendsOnlyBlockedTimeOnStrongCompression() {
-        addSample(100, 100, 80);
+    void usesAHigherLevelOnlyIfItGainsMoreThanTheLinksIdleTime() {
+        addSample(100, 100, 90);
         policy.addBlockedTime(ONE_SECOND_NANOS);
+        linkIdleFraction = 0.09;
         assertThat(sendPayload(SIZE / 4, "orders")).isEqualTo(Compression.STRONG_COLUMNS);
 
-        policy.addEncodingTime(ONE_SECOND_NANOS);
+        linkIdleFraction = 0.11;
         assertThat(sendPayload(SIZE / 4, "orders")).isEqualTo(Compression.FAST);
     }
 
@@ -71,19 +73,18 @@ class CompressionPolicyTest {
     }
 
     @Test
-    void acceptsASmallGainOnlyWhileTheEncoderIsMostlyIdle() {
-        policy.addBlockedTime(ONE_SECOND_NANOS);
+    void acceptsASmallGainOnlyWhileTheLinkIsFull() {
+        linkIdleFraction = 0;
         assertThat(selectAfterSamples(75, 74, 74)).isEqualTo(Compression.FAST_COLUMNS);
         assertThat(selectAfterSamples(75, 75, 73)).isEqualTo(Compression.STRONG_COLUMNS);
 
-        policy.addEncodingTime(ONE_SECOND_NANOS / 10);
+        linkIdleFraction = 0.04;
         assertThat(sendPayload(SIZE / 4, "orders")).isEqualTo(Compression.FAST_COLUMNS);
     }
 
     @Test
     void selectsACostlierCompressionOnlyIfItGainsEnough() {
-        policy.addBlockedTime(ONE_SECOND_NANOS);
-        policy.addEncodingTime(ONE_SECOND_NANOS / 10);
+        linkIdleFraction = 0.04;
 
         assertThat(selectAfterSamples(101, 98, 97)).isEqualTo(Compression.FAST);
         assertThat(selectAfterSamples(75, 74, 73)).isEqualTo(Compression.FAST_COLUMNS);
@@ -106,6 +107,9 @@ class CompressionPolicyTest {
 
         policy.addBlockedTime(ONE_SECOND_NANOS);
         assertThat(selectAfterSamples(75, 75, 75)).isEqualTo(Compression.FAST_COLUMNS);
+
+        policy.addEncodingTime(ONE_SECOND_NANOS);
+        assertThat(selectAfterSamples(75, 75, 75)).isEqualTo(Compression.FAST);
     }
 
     @Test
@@ -122,7 +126,7 @@ class CompressionPolicyTest {
                 .hasSizeBetween(10, 30)
                 .containsOnly(Set.of(Compression.FAST, Compression.FAST_COLUMNS));
 
-        policy.addBlockedTime(ONE_SECOND_NANOS);
+        linkIdleFraction = 0;
         assertThat(collectSamples())
                 .hasSizeBetween(10, 30)
                 .allMatch(sample -> sample.contains(Compression.STRONG_COLUMNS));

@@ -258,6 +258,11 @@ public final class SimulatedNetwork {
         }
 
         @Override
+        public long getIdleNanos() {
+            return Math.max(0, simulation.getNanoTime() - lastDepartureNanos);
+        }
+
+        @Override
         public void close() {
             if (!closed) {
                 closed = true;

@@ -40,6 +40,7 @@ final class NettyConnection implements Connection {
     private volatile long queueLimit = INITIAL_QUEUE_LIMIT;
     private volatile long reportedBacklogBytes = -1;
     private volatile long inFlightBytes;
+    private volatile long lastWriteNanos = System.nanoTime();
     private volatile boolean closed;
     private @Nullable Executor executor;
     private @Nullable ConnectionHandler handler;
@@ -82,6 +83,11 @@ final class NettyConnection implements Connection {
     @Override
     public long getInFlightBytes() {
         return inFlightBytes;
+    }
+
+    @Override
+    public long getIdleNanos() {
+        return outboundBytes.get() > 0 ? 0 : Math.max(0, System.nanoTime() - lastWriteNanos);
     }
 
     @Override
@@ -135,6 +141,7 @@ final class NettyConnection implements Connection {
     void onBytesWritten(long byteCount, long newQueueLimit, long newInFlightBytes) {
         inFlightBytes = newInFlightBytes;
         queueLimit = newQueueLimit;
+        lastWriteNanos = System.nanoTime();
         outboundBytes.addAndGet(-byteCount);
         notifyIfWritable();
     }

@@ -86,6 +86,15 @@ final class StripedServerConnection implements Connection {
     }
 
     @Override
+    public long getIdleNanos() {
+        long idleNanos = Long.MAX_VALUE;
+        for (Connection stripe : stripes) {
+            idleNanos = Math.min(idleNanos, stripe.getIdleNanos());
+        }
+        return idleNanos;
+    }
+
+    @Override
     public void close() {
         closed = true;
         stripes.forEach(Connection::close);
