@@ -21,6 +21,7 @@ import java.util.function.DoubleSupplier;
  * level could gain at most that time, so the level never makes a sender slower that lacks CPU time.
  *
  * <p>The topics of a payload that did not shrink may send a multiple of its size uncompressed before they are compressed again.
+ * That only saves CPU time, and a topic can mix both kinds of records, so they get the lowest level while they fill a budget.
  */
 final class CompressionPolicy {
     /** The link becomes the limit with this much spare time, and stays it until none is left. */
@@ -30,7 +31,7 @@ final class CompressionPolicy {
     private static final int BLOCKED_TIME_WEIGHT = 5;
     private static final double MIN_LEVEL_GAIN = 0.02;
 
-    /** Higher levels rarely gain more than this, so they are not sampled for a link with more idle time. */
+    /** Higher levels rarely gain more than this, so a link with more idle time does not count as full. */
     private static final double MAX_LEVEL_GAIN = 0.2;
 
     /** A sample of all levels takes as long as up to six payloads. Its interval doubles up to the maximum. */
@@ -132,15 +133,12 @@ final class CompressionPolicy {
     }
 
     Plan planPayload(Object2LongMap<String> sizesByTopic) {
-        long payloadSize = 0;
-        long incompressibleSize = 0;
-        for (Object2LongMap.Entry<String> entry : sizesByTopic.object2LongEntrySet()) {
-            long size = entry.getLongValue();
-            payloadSize += size;
-            incompressibleSize += rawAllowancesByTopic.getLong(entry.getKey()) >= size ? size : 0;
-        }
-        if (incompressibleSize
-                > (linkLimited ? LINK_LIMITED_RAW_PAYLOAD_FRACTION : RAW_PAYLOAD_FRACTION) * payloadSize) {
+        long payloadSize = sizesByTopic.values().longStream().sum();
+        long incompressibleSize = sumIncompressibleSizes(sizesByTopic);
+        double minGain = Math.max(MIN_LEVEL_GAIN, linkIdleFraction.getAsDouble());
+        boolean linkFull = minGain < MAX_LEVEL_GAIN;
+        if (incompressibleSize > (linkLimited ? LINK_LIMITED_RAW_PAYLOAD_FRACTION : RAW_PAYLOAD_FRACTION) * payloadSize
+                && !(linkFull && hasBudget.getAsBoolean())) {
             sizesByTopic.forEach((topic, size) -> rawAllowancesByTopic.addTo(topic, -size));
             return new Plan(Compression.NONE, Set.of(), sizesByTopic);
         }
@@ -149,9 +147,7 @@ final class CompressionPolicy {
                 || incompressibleSize > RAW_PAYLOAD_FRACTION * payloadSize) {
             return new Plan(Compression.FAST, Set.of(), sizesByTopic);
         }
-        double minGain = Math.max(MIN_LEVEL_GAIN, linkIdleFraction.getAsDouble());
-        return (minGain < MAX_LEVEL_GAIN ? levelSelector : columnSelector)
-                .planPayload(payloadSize, minGain, sizesByTopic);
+        return (linkFull ? levelSelector : columnSelector).planPayload(payloadSize, minGain, sizesByTopic);
     }
 
     /** Records that {@code size} bytes of the payload of {@code plan} became {@code encodedSize} bytes. */
@@ -159,9 +155,12 @@ final class CompressionPolicy {
         if (rawAllowancesByTopic.size() > MAX_TOPICS) {
             rawAllowancesByTopic.clear();
         }
-        if (plan.compression() != Compression.NONE
-                && size >= MIN_SAMPLE_SIZE
-                && encodedSize > INCOMPRESSIBLE_SIZE_RATIO * size) {
+        if (plan.compression() == Compression.NONE || size < MIN_SAMPLE_SIZE) {
+            return;
+        }
+        if (encodedSize < RAW_PAYLOAD_FRACTION * Math.min(size, sumIncompressibleSizes(plan.sizesByTopic()))) {
+            plan.sizesByTopic().keySet().forEach(rawAllowancesByTopic::removeLong);
+        } else if (encodedSize > INCOMPRESSIBLE_SIZE_RATIO * size) {
             plan.sizesByTopic()
                     .forEach((topic, topicSize) -> rawAllowancesByTopic.put(
                             topic,
@@ -173,6 +172,15 @@ final class CompressionPolicy {
     void addSample(Map<Compression, Integer> sizes) {
         columnSelector.addSample(sizes);
         levelSelector.addSample(sizes);
+    }
+
+    private long sumIncompressibleSizes(Object2LongMap<String> sizesByTopic) {
+        long totalSize = 0;
+        for (Object2LongMap.Entry<String> entry : sizesByTopic.object2LongEntrySet()) {
+            long size = entry.getLongValue();
+            totalSize += rawAllowancesByTopic.getLong(entry.getKey()) >= size ? size : 0;
+        }
+        return totalSize;
     }
 
     private void addSpareTime(long nanos) {

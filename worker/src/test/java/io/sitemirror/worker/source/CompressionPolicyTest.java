@@ -30,6 +30,16 @@ class CompressionPolicyTest {
     }
 
     @Test
+    void sendsNothingUncompressedWhileABudgetIsFull() {
+        linkIdleFraction = 0;
+        sendPayload(SIZE, "mixed");
+
+        assertThat(sendPayload(SIZE, "mixed")).isEqualTo(Compression.FAST);
+        assertThat(sendPayload(SIZE / 4, "mixed")).isEqualTo(Compression.FAST);
+        assertThat(sendPayload(SIZE / 4, "mixed")).isEqualTo(Compression.FAST_COLUMNS);
+    }
+
+    @Test
     void compressesOtherTopicsAndMixedPayloads() {
         sendPayload(SIZE, "images");
 
