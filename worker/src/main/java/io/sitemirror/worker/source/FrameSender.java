@@ -149,8 +149,8 @@ final class FrameSender {
             long delayNanos = backlog.getUnwrittenBytes() >= MIN_FULL_PAYLOAD_SIZE
                     ? 0
                     : nextLivePayloadNanos - scheduler.getNanoTime();
-            // A timer, unlike a task, lets the event loop poll its broker connections between two jobs.
-            sendTimer = scheduler.schedule(Duration.ofNanos(Math.max(0, delayNanos)), this::startJob);
+            // A timer, unlike a task, lets the event loop poll its broker connections before the next jobs.
+            sendTimer = scheduler.schedule(Duration.ofNanos(Math.max(0, delayNanos)), this::startJobs);
         }
     }
 
@@ -172,32 +172,42 @@ final class FrameSender {
         return !readyStreams.isEmpty() && getAvailableCredit() > 0;
     }
 
-    private void startJob() {
+    /** Fills the pipeline at once, because a turn of a busy event loop can take longer than a job does on the link. */
+    private void startJobs() {
         sendTimer = null;
-        if (canStartJob() && connection.isWritable()) {
-            enterState(State.ENCODING);
-            writable = true;
-            boolean firstJob = unassignedBytes == 0;
-            if (firstJob) {
-                writePayload();
+        for (int jobCount = 0;
+                jobCount < MAX_PENDING_JOB_COUNT && canStartJob() && connection.isWritable();
+                jobCount++) {
+            startJob();
+            if (pipeline.getPendingJobCount() == 0) {
+                break;
             }
-            Payload payload = writer.getPayload();
-            int start = payload.getSize() - unassignedBytes;
-            int end = start + Math.min(unassignedBytes, EncodingPipeline.MAX_JOB_SIZE);
-            unassignedBytes = payload.getSize() - end;
-            CompressionPolicy.Plan plan = payloadPlan;
-            pipeline.encodeNext(
-                    new FrameEncoder.Input(payload, start, end, acceptsColumns),
-                    plan.compression(),
-                    firstJob ? plan.sampledCompressions() : Set.of(),
-                    result -> {
-                        if (end == payload.getSize()) {
-                            writer.recyclePayload(payload);
-                        }
-                        sendFrames(plan, result);
-                    });
         }
         continueSending();
+    }
+
+    private void startJob() {
+        enterState(State.ENCODING);
+        writable = true;
+        boolean firstJob = unassignedBytes == 0;
+        if (firstJob) {
+            writePayload();
+        }
+        Payload payload = writer.getPayload();
+        int start = payload.getSize() - unassignedBytes;
+        int end = start + Math.min(unassignedBytes, EncodingPipeline.MAX_JOB_SIZE);
+        unassignedBytes = payload.getSize() - end;
+        CompressionPolicy.Plan plan = payloadPlan;
+        pipeline.encodeNext(
+                new FrameEncoder.Input(payload, start, end, acceptsColumns),
+                plan.compression(),
+                firstJob ? plan.sampledCompressions() : Set.of(),
+                result -> {
+                    if (end == payload.getSize()) {
+                        writer.recyclePayload(payload);
+                    }
+                    sendFrames(plan, result);
+                });
     }
 
     private void sendFrames(CompressionPolicy.Plan plan, EncodingPipeline.Result result) {
