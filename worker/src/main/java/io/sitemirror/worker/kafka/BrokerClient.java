@@ -258,7 +258,8 @@ public final class BrokerClient {
                 brokers.size() == 1 && hasHighConnectionLimits(brokers.get(0).id()));
     }
 
-    boolean hasHighConnectionLimits(int brokerId) {
+    /** Returns whether the broker's connection limits are known to allow the extended ranges. */
+    public boolean hasHighConnectionLimits(int brokerId) {
         // Bootstrap addresses have negative IDs.
         return brokerId >= 0
                 && connectionLimits

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * Disjoint connection indexes for the users of one {@link BrokerClient}, so that none waits behind another's requests.
  * The counts keep a worker within 48 connections per broker.
  * A connection carries one request at a time, so a broker that serves a whole site alone needs more, as does a burst
- * of a {@link ConnectionPool}.
+ * of a {@link ConnectionPool}, and a leader whose appends are slow.
  */
 public enum ConnectionRange {
     PRODUCE(2, 8),

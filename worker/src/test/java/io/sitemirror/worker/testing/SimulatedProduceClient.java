@@ -41,6 +41,11 @@ final class SimulatedProduceClient implements ProduceClient {
             }
 
             @Override
+            public int[] getReplicaIds() {
+                return new int[0];
+            }
+
+            @Override
             public int getLeaderEpoch() {
                 if (!cluster.areLeaderEpochsFrozen()) {
                     cachedEpoch = findCurrentEpoch();

@@ -6,6 +6,7 @@ import io.sitemirror.worker.kafka.ConfigCache;
 import io.sitemirror.worker.kafka.ConnectionRange;
 import io.sitemirror.worker.kafka.KafkaEventLoop;
 import io.sitemirror.worker.kafka.TopicMetadata;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
@@ -34,6 +36,8 @@ public final class BrokerProduceClient implements ProduceClient {
 
     private final Map<QueueKey, ProduceQueue> queues = new HashMap<>();
     private final List<Runnable> metadataCallbacks = new ArrayList<>();
+    private final SlowBrokerDetector detector = new SlowBrokerDetector();
+    private final AppendLatencyLog latencyLog = new AppendLatencyLog();
     private final KafkaEventLoop eventLoop;
     private int maxConnectionCount = Integer.MAX_VALUE;
     private final TopicMetadata metadata;
@@ -105,6 +109,8 @@ public final class BrokerProduceClient implements ProduceClient {
 
     private void onMetadataUpdate() {
         metadataVersion++;
+        detector.retainBrokers(
+                IntOpenHashSet.toSet(metadata.fetch().nodes().stream().mapToInt(Node::id)));
         updateTimeouts();
         metadataCallbacks.forEach(eventLoop::execute);
         metadataCallbacks.clear();
@@ -119,6 +125,7 @@ public final class BrokerProduceClient implements ProduceClient {
         // Copies of fields of cachedState, whose boxed values cost several cache misses per append.
         private int leaderId = -1;
         private int leaderEpoch = -1;
+        private int[] replicaIds = {};
         private boolean underReplicated;
 
         Appender(TopicIdPartition partition) {
@@ -134,6 +141,12 @@ public final class BrokerProduceClient implements ProduceClient {
         public int getLeaderId() {
             refreshState();
             return leaderId;
+        }
+
+        @Override
+        public int[] getReplicaIds() {
+            refreshState();
+            return replicaIds;
         }
 
         @Override
@@ -194,9 +207,13 @@ public final class BrokerProduceClient implements ProduceClient {
                                         key.brokerId(),
                                         key.bulk(),
                                         maxConnectionCount,
-                                        () -> getRequestLimit(key.brokerId())))
-                        .add(new ProduceQueue.Append(
-                                partition, getLeaderEpoch(), knownEnd, continuity, batch, listener));
+                                        () -> getRequestLimit(key.brokerId()),
+                                        detector,
+                                        latencyLog))
+                        .add(
+                                new ProduceQueue.Append(
+                                        partition, getLeaderEpoch(), knownEnd, continuity, batch, listener),
+                                replicaIds);
             } else {
                 KafkaException error = requireNonNull(findWriteError());
                 eventLoop.execute(() -> listener.onRejected(error));
@@ -214,6 +231,11 @@ public final class BrokerProduceClient implements ProduceClient {
                         : null;
                 leaderId = cachedState == null ? -1 : cachedState.leaderId.orElse(-1);
                 leaderEpoch = cachedState == null ? -1 : cachedState.leaderEpoch.orElse(-1);
+                replicaIds = cachedState == null
+                        ? new int[0]
+                        : cachedState.replicaIds.stream()
+                                .mapToInt(Integer::intValue)
+                                .toArray();
                 underReplicated =
                         cachedState != null && cachedState.inSyncReplicaIds.size() < cachedState.replicaIds.size();
             }

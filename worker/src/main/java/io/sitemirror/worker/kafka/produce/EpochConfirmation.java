@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
@@ -37,7 +38,7 @@ final class EpochConfirmation {
      */
     EpochConfirmation(
             Collection<Append> appends,
-            Collection<Append> queuedAppends,
+            Supplier<Stream<Append>> queuedAppends,
             @Nullable ActiveLogs activeLogs,
             @Nullable Long connectedNanos,
             long nowNanos) {
@@ -55,7 +56,7 @@ final class EpochConfirmation {
         }
         Stream.concat(
                         unconfirmedAppends.stream(),
-                        queuedAppends.stream().limit(MAX_QUEUED_APPEND_COUNT).filter(isUnconfirmed))
+                        queuedAppends.get().limit(MAX_QUEUED_APPEND_COUNT).filter(isUnconfirmed))
                 .forEach(append -> addLog(
                         new Log(append.partition().topicPartition(), append.leaderEpoch(), append.continuity())));
         if (activeLogs != null) {

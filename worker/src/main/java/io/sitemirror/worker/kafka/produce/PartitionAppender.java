@@ -11,6 +11,9 @@ public interface PartitionAppender {
     /** Returns the leader's broker ID in the cached metadata, or -1. */
     int getLeaderId();
 
+    /** Returns the broker IDs of all replicas in the cached metadata. The caller must not change the array. */
+    int[] getReplicaIds();
+
     /** Returns the leader epoch in the cached metadata, or -1. It changes when the log may have been truncated. */
     int getLeaderEpoch();
 

@@ -41,17 +41,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Combines the batches for one broker into requests, whatever their producer IDs. A broker handles the requests of one
- * connection serially, including the wait for replication, so each request in flight has its own connection.
+ * connection serially, including the wait for replication, so each request in flight has its own connection. The
+ * {@link RequestPlanner} decides how many are used, and for which batches.
  */
 final class ProduceQueue {
 
-    /** Netty pools buffers of up to 1 MiB; a larger one would be allocated and zeroed each time. */
-    private static final int MAX_POOLED_BUFFER_SIZE = 1_010_000;
-    /**
-     * The limit of a bulk request after which batches have to wait. A slow replica delays a request by up to a second whatever
-     * its size, and the waiting batches hold credit that the partitions of other brokers need.
-     */
-    private static final int MAX_BULK_REQUEST_SIZE = 4 * MAX_POOLED_BUFFER_SIZE;
+    private static final int MAX_POOLED_BUFFER_SIZE = RequestPlanner.FULL_REQUEST_SIZE;
+    /** One thread compresses a request, and the broker holds it in its heap. */
+    private static final int MAX_REQUEST_SIZE = 8 * MAX_POOLED_BUFFER_SIZE;
     /** The errors that a broker returns only before it has appended. NOT_LEADER_OR_FOLLOWER is not one of them. */
     private static final Set<Errors> REJECTIONS = EnumSet.of(
             Errors.NOT_ENOUGH_REPLICAS,
@@ -89,7 +86,8 @@ final class ProduceQueue {
         }
     }
 
-    private final ArrayDeque<Append> unsentAppends = new ArrayDeque<>();
+    private final RequestPlanner<Append> planner;
+    private final AppendLatencyLog latencyLog;
     private final ArrayDeque<Integer> idleConnections = new ArrayDeque<>();
     /** By connection index, the time of the open connection's first response. */
     private final Map<Integer, Long> connectedNanos = new HashMap<>();
@@ -105,6 +103,8 @@ final class ProduceQueue {
     /** Null for large batches, of which most partitions get only one. */
     private final @Nullable ActiveLogs activeLogs;
 
+    private boolean sendScheduled;
+
     /**
      * Creates a queue; the two values of {@code bulk} select disjoint connections.
      *
@@ -115,7 +115,11 @@ final class ProduceQueue {
             int brokerId,
             boolean bulk,
             int maxConnectionCount,
-            LongSupplier brokerRequestLimit) {
+            LongSupplier brokerRequestLimit,
+            SlowBrokerDetector detector,
+            AppendLatencyLog latencyLog) {
+        this.latencyLog = latencyLog;
+        planner = new RequestPlanner<>(eventLoop, detector, this::sendRequests);
         this.brokerRequestLimit = brokerRequestLimit;
         this.eventLoop = eventLoop;
         this.brokerId = brokerId;
@@ -127,41 +131,50 @@ final class ProduceQueue {
         activeLogs = bulk ? null : new ActiveLogs();
     }
 
-    void add(Append append) {
-        if (unsentAppends.isEmpty()) {
-            eventLoop.execute(this::sendRequests);
+    void add(Append append, int... replicaIds) {
+        if (!sendScheduled) {
+            sendScheduled = true;
+            eventLoop.execute(() -> {
+                sendScheduled = false;
+                sendRequests();
+            });
         }
         append.continuity().recordBatch(append.leaderEpoch(), eventLoop.getNanoTime());
-        unsentAppends.add(append);
+        planner.addBatch(append, replicaIds, append.batch().maxSize());
     }
 
     private void sendRequests() {
-        while (!unsentAppends.isEmpty() && !idleConnections.isEmpty()) {
-            Integer connectionIndex = selectConnection();
-            if (connectionIndex == null) {
+        while (!planner.isEmpty() && !idleConnections.isEmpty()) {
+            int usableCount = getUsableConnectionCount();
+            Integer connectionIndex = selectConnection(usableCount);
+            RequestPlanner<Append>.Plan plan = connectionIndex == null ? null : planner.planRequest(usableCount);
+            if (connectionIndex == null || plan == null) {
                 return;
             }
             idleConnections.remove(connectionIndex);
-            Request request = new Request(connectionIndex, getMaxRequestSize());
-            while (!unsentAppends.isEmpty() && request.tryAdd(unsentAppends.element())) {
-                unsentAppends.remove();
-            }
+            Request request = new Request(connectionIndex, plan, getMaxRequestSize(plan));
+            plan.takeBatches(request::tryAdd);
             request.compressAndSend();
         }
     }
 
-    private long getMaxRequestSize() {
+    private int getUsableConnectionCount() {
+        int count = connections.getCount(false);
+        return connectionCount <= count || brokers.hasHighConnectionLimits(brokerId) ? connectionCount : count;
+    }
+
+    private long getMaxRequestSize(RequestPlanner<Append>.Plan plan) {
         // Half of the broker's limit remains for topic names and the other fields.
-        return bulk && selectConnection() == null
-                ? Math.max(MAX_POOLED_BUFFER_SIZE, Math.min(MAX_BULK_REQUEST_SIZE, brokerRequestLimit.getAsLong() / 2))
-                : MAX_POOLED_BUFFER_SIZE;
+        return plan.getMaxSize() <= MAX_POOLED_BUFFER_SIZE
+                ? MAX_POOLED_BUFFER_SIZE
+                : Math.max(
+                        MAX_POOLED_BUFFER_SIZE,
+                        Math.min(Math.min(plan.getMaxSize(), MAX_REQUEST_SIZE), brokerRequestLimit.getAsLong() / 2));
     }
 
     /** Returns an idle connection. A refused one is tried again only if no request is in flight. */
-    private @Nullable Integer selectConnection() {
-        // Small batches share requests, so further connections would only add requests.
-        int endIndex = connections.getFirstIndex()
-                + (bulk ? brokers.getConnectionCount(connections) : connections.getCount(false));
+    private @Nullable Integer selectConnection(int usableCount) {
+        int endIndex = connections.getFirstIndex() + usableCount;
         Integer refusedIndex = null;
         for (Integer index : idleConnections) {
             if (index < endIndex) {
@@ -183,6 +196,8 @@ final class ProduceQueue {
         private final Map<Uuid, TopicProduceData> topics = new HashMap<>();
         private final Map<TopicPartition, Append> appends = new LinkedHashMap<>();
         private final int connectionIndex;
+        private final RequestPlanner<Append>.Plan plan;
+        private final long createdNanos = eventLoop.getNanoTime();
         private ByteBuffer batchBuffer = ByteBuffer.allocate(0);
         private final long maxSize;
         /** The maximum size of the batches that are not encoded yet. */
@@ -190,7 +205,8 @@ final class ProduceQueue {
 
         private long sentNanos;
 
-        Request(int connectionIndex, long maxSize) {
+        Request(int connectionIndex, RequestPlanner<Append>.Plan plan, long maxSize) {
+            this.plan = plan;
             this.maxSize = maxSize;
             this.connectionIndex = connectionIndex;
         }
@@ -260,7 +276,7 @@ final class ProduceQueue {
             }
             EpochConfirmation confirmation = new EpochConfirmation(
                     appends.values(),
-                    unsentAppends,
+                    planner::streamBatches,
                     activeLogs,
                     connectedNanos.get(connectionIndex),
                     eventLoop.getNanoTime());
@@ -298,16 +314,17 @@ final class ProduceQueue {
                 }
             }
             if (appends.isEmpty()) {
-                releaseConnection();
+                releaseConnection(false);
             } else {
                 send(confirmation);
             }
         }
 
         private void rejectAllAppends(KafkaException error) {
-            unsentAppends.addAll(appends.values());
+            List<Append> rejectedAppends = List.copyOf(appends.values());
             appends.clear();
             onFailure(error);
+            rejectedAppends.forEach(append -> append.listener().onRejected(error));
         }
 
         private ByteBuffer allocateBuffer(int bufferSize) {
@@ -321,7 +338,8 @@ final class ProduceQueue {
             buffers.forEach(ByteBuf::release);
         }
 
-        private void releaseConnection() {
+        private void releaseConnection(boolean answered) {
+            plan.finishRequest(answered);
             idleConnections.push(connectionIndex);
             sendRequests();
         }
@@ -331,7 +349,7 @@ final class ProduceQueue {
             appends.values().removeIf(append -> !encodeAppend(append));
             if (appends.isEmpty()) {
                 releaseBuffers();
-                releaseConnection();
+                releaseConnection(false);
                 return;
             }
             // The broker's timeout is the shorter one, so that it reports the partitions that did replicate.
@@ -365,7 +383,14 @@ final class ProduceQueue {
                     .forEach(append -> append.listener()
                             .onOutcomeUnknown(new KafkaException(
                                     "The produce response of broker " + brokerId + " omits the partition.")));
-            releaseConnection();
+            latencyLog.addRequest(
+                    brokerId,
+                    plan.getSize(),
+                    plan.getQueueingNanos(),
+                    createdNanos,
+                    sentNanos,
+                    eventLoop.getNanoTime());
+            releaseConnection(true);
         }
 
         private void reportResult(PartitionProduceResponse result, Append append) {
@@ -389,10 +414,10 @@ final class ProduceQueue {
         private void onFailure(KafkaException error) {
             connectedNanos.remove(connectionIndex);
             releaseBuffers();
+            plan.finishRequest(false);
             idleConnections.add(connectionIndex);
             // Their partitions may have other leaders by now, and each request to this broker could take a timeout.
-            List<Append> rejectedAppends = List.copyOf(unsentAppends);
-            unsentAppends.clear();
+            List<Append> rejectedAppends = planner.removeAllBatches();
             appends.values().forEach(append -> append.listener().onOutcomeUnknown(error));
             rejectedAppends.forEach(append -> append.listener().onRejected(error));
         }

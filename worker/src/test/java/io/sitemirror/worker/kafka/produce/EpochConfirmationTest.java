@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
@@ -76,7 +77,7 @@ class EpochConfirmationTest {
                 continuities.get(partition),
                 new ProduceBatch(new ProducerIdentity("", 7, (short) 0), 1, 1, 100, true, buffer -> buffer),
                 new CompletingListener(result, result::complete));
-        return new EpochConfirmation(List.of(append), List.of(), activeLogs, 0L, nowNanos);
+        return new EpochConfirmation(List.of(append), Stream::empty, activeLogs, 0L, nowNanos);
     }
 
     /** Returns the number of queried partitions. */

@@ -43,7 +43,7 @@ class LogContinuityIT {
             Uuid topicId = TestTopics.createTopic(admin, PARTITION.topic(), 1).topicId();
             StaleAppender appender = new StaleAppender(
                     eventLoop,
-                    new ProduceQueue(eventLoop, 0, false, 1, () -> 0),
+                    new ProduceQueue(eventLoop, 0, false, 1, () -> 0, new SlowBrokerDetector(), new AppendLatencyLog()),
                     new TopicIdPartition(topicId, PARTITION),
                     new LogContinuity());
             await().atMost(Duration.ofMinutes(1))
@@ -74,7 +74,8 @@ class LogContinuityIT {
                 Admin admin = kafka.createAdmin();
                 KafkaEventLoop eventLoop = new KafkaClients(kafka.getClientProperties()).startEventLoop("encoding")) {
             Uuid topicId = TestTopics.createTopic(admin, PARTITION.topic(), 1).topicId();
-            ProduceQueue queue = new ProduceQueue(eventLoop, 0, true, 1, () -> 0);
+            ProduceQueue queue =
+                    new ProduceQueue(eventLoop, 0, true, 1, () -> 0, new SlowBrokerDetector(), new AppendLatencyLog());
             StaleAppender appender =
                     new StaleAppender(eventLoop, queue, new TopicIdPartition(topicId, PARTITION), new LogContinuity());
             await().atMost(Duration.ofMinutes(1))

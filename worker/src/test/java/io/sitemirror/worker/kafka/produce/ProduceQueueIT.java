@@ -25,7 +25,7 @@ class ProduceQueueIT {
     private static final int VALUE_SIZE = 300_000;
 
     @ParameterizedTest
-    @CsvSource({"104857600, 13", "3200000, 5", "0, 3"})
+    @CsvSource({"104857600, 6", "3200000, 5", "0, 3"})
     void combinesWaitingBulkBatchesWithinTheRequestLimit(long brokerRequestLimit, int expectedBatchCount)
             throws Exception {
         EmbeddedKafka kafka = EmbeddedKafka.getShared();
@@ -33,12 +33,13 @@ class ProduceQueueIT {
                 KafkaEventLoop eventLoop = new KafkaClients(kafka.getClientProperties()).startEventLoop("bulk")) {
             TopicIdPartition firstPartition =
                     TestTopics.createTopic(admin, "bulk-" + brokerRequestLimit, PARTITION_COUNT);
-            ProduceQueue queue = new ProduceQueue(eventLoop, 0, true, 1, () -> brokerRequestLimit);
 
             // A new partition can reject a batch until the broker has become its leader.
             int batchCount = await().atMost(Duration.ofMinutes(1))
                     .pollInSameThread()
-                    .until(() -> countBatchesOfFirstRequest(eventLoop, queue, firstPartition), count -> count > 0);
+                    .until(
+                            () -> countBatchesOfFirstRequest(eventLoop, brokerRequestLimit, firstPartition),
+                            count -> count > 0);
 
             assertThat(batchCount).isEqualTo(expectedBatchCount);
         }
@@ -46,7 +47,10 @@ class ProduceQueueIT {
 
     /** Appends one batch to each partition, and returns 0 unless all succeed. */
     private static int countBatchesOfFirstRequest(
-            KafkaEventLoop eventLoop, ProduceQueue queue, TopicIdPartition firstPartition) {
+            KafkaEventLoop eventLoop, long brokerRequestLimit, TopicIdPartition firstPartition) {
+        // The only connection of a new queue carries its whole minimum limit of two full requests.
+        ProduceQueue queue = new ProduceQueue(
+                eventLoop, 0, true, 1, () -> brokerRequestLimit, new SlowBrokerDetector(), new AppendLatencyLog());
         AtomicInteger batchCount = new AtomicInteger();
         List<CompletableFuture<Object>> results = new ArrayList<>();
         List<ProduceQueue.Append> appends = new ArrayList<>();
