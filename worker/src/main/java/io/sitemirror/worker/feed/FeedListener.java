@@ -16,6 +16,11 @@ public interface FeedListener {
         return null;
     }
 
+    /** Returns the IDs of the brokers that an append waits for, so that a slow one cannot hold all credit. */
+    default int[] getReplicaIds() {
+        return new int[0];
+    }
+
     /** The origin could not validate {@link #getLastRecord}. The stream continues at its position. */
     default void onOtherLastRecord(OtherLastRecord record) {}
 

@@ -54,6 +54,11 @@ public record GuardedFeed(OriginFeed feed, FaultBoundary boundary) implements Or
         }
 
         @Override
+        public int[] getReplicaIds() {
+            return listener.getReplicaIds();
+        }
+
+        @Override
         public void onHistory(List<HistoryEntry> entries, long headId) {
             deliverEvent(() -> listener.onHistory(entries, headId));
         }

@@ -177,6 +177,9 @@ sealed class InboundStream implements FeedSubscription permits InboundCopyStream
                 .setPartition(partition.partition())
                 .setRestrictionTimeMs(appliedSettings.restrictionTimeMs())
                 .setCompacts(appliedSettings.compacts());
+        for (int replicaId : listener.getReplicaIds()) {
+            subscribe.addReplicaIds(replicaId);
+        }
         if (position == null) {
             subscribe.setTimestampMs(start.timestampMs());
         } else {

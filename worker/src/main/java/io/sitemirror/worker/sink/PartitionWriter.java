@@ -150,6 +150,7 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
                 problems,
                 tombstones,
                 new CopyHistories(context.syncs(), partition.topicPartition()),
+                appender::getReplicaIds,
                 progressNanos,
                 this::continueIfIdle);
         upstreams = new UpstreamSelector(

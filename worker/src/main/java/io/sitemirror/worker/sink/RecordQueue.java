@@ -34,6 +34,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
@@ -75,6 +76,7 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
     private final PartitionProblems problems;
     private final MissedTombstoneDetector tombstones;
     private final CopyHistories histories;
+    private final Supplier<int[]> replicaIds;
     private final Runnable onEntry;
     private final long takeoverNanos;
     private final CaughtUpClock clock;
@@ -120,8 +122,10 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
             PartitionProblems problems,
             MissedTombstoneDetector tombstones,
             CopyHistories histories,
+            Supplier<int[]> replicaIds,
             long nowNanos,
             Runnable onEntry) {
+        this.replicaIds = replicaIds;
         this.histories = histories;
         this.tombstones = tombstones;
         this.origin = origin;
@@ -155,6 +159,11 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
             }
         }
         return lastCopiedRecord;
+    }
+
+    @Override
+    public int[] getReplicaIds() {
+        return replicaIds.get();
     }
 
     @Override

@@ -1,11 +1,14 @@
 package io.sitemirror.worker.source;
 
+import static java.util.Objects.requireNonNull;
+
 import io.sitemirror.worker.kafka.fetch.LogChunk;
 import io.sitemirror.worker.runtime.Scheduler;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which streams of one connection may fetch, so that the fetched but unsent bytes stay bounded.
@@ -13,6 +16,9 @@ import java.util.Set;
  * <p>New and lagging streams wait for one fetch at a time, by priority, while the buffered and reserved bytes are below
  * the target and the {@link BacklogThrottle} allows it. A stream at the end of its log keeps fetching without admission, however
  * much the backlogs have buffered. Only if a burst on such streams fills the buffer do all of them have to wait.
+ *
+ * <p>A lagging stream whose turn comes while one of its {@link ReplicaCredit} accounts is saturated waits at that account, and
+ * precedes the others once it has room.
  */
 final class FetchAdmission {
     static final long MAX_BUFFERED_BYTES = 16 << 20;
@@ -36,6 +42,10 @@ final class FetchAdmission {
     private final Set<OutboundStream> fetchingStreams = new LinkedHashSet<>();
     private final Set<OutboundStream> waitingLiveStreams = new LinkedHashSet<>();
     private final Set<OutboundStream> backlogFetches = new LinkedHashSet<>();
+
+    /** The accounts at which streams may be waiting. */
+    private final Set<ReplicaCredit.Account> blockingAccounts = new LinkedHashSet<>();
+
     private final BacklogThrottle throttle;
     private final Scheduler scheduler;
     private Set<OutboundStream> newReservations = new LinkedHashSet<>();
@@ -47,6 +57,12 @@ final class FetchAdmission {
 
     private long averageFetchBytes = 256 << 10;
     private long recentlySentBytes;
+
+    /** Their ratio converts stored bytes to credit. */
+    private double recentCredit = 1;
+
+    private double recentStoredBytes = 1;
+    private int turnCount;
     private boolean admissionScheduled;
     private boolean expiryScheduled;
 
@@ -66,13 +82,30 @@ final class FetchAdmission {
 
     /** Returns whether the throttle keeps a lagging stream from fetching. */
     boolean isThrottled() {
-        return !waitingStreams.isEmpty() && !throttle.allowsFetch(getReservedBytes());
+        return findNextQueue() != null && !throttle.allowsFetch(getReservedBytes());
+    }
+
+    /** Returns whether a lagging stream waits for its turn or for an account. */
+    boolean hasWaitingStreams() {
+        return !waitingStreams.isEmpty() || !blockingAccounts.isEmpty();
+    }
+
+    /** Returns the credit that {@code storedBytes} of fetched batches are expected to consume. */
+    long estimateCredit(long storedBytes) {
+        return (long) (storedBytes * recentCredit / recentStoredBytes);
+    }
+
+    /** Accounts for a block of {@code credit} that has left {@code storedBytes} of a buffer. */
+    void recordBlock(long storedBytes, int credit) {
+        double decay = (double) MAX_BUFFERED_BYTES / (MAX_BUFFERED_BYTES + credit);
+        recentCredit = recentCredit * decay + credit;
+        recentStoredBytes = recentStoredBytes * decay + storedBytes;
     }
 
     /** Queues a paused stream; it is resumed when admitted. */
     void requestFetch(OutboundStream stream) {
         if (stream.isLagging()) {
-            waitingStreams.add(stream.admissionEntry, stream.getPriority(), stream.getBacklogBytes());
+            enqueueStream(stream, waitingStreams);
         } else {
             waitingLiveStreams.add(stream);
         }
@@ -81,12 +114,13 @@ final class FetchAdmission {
 
     /** Reorders a waiting stream whose estimated backlog has changed. */
     void updateBacklog(OutboundStream stream) {
-        waitingStreams.updateBacklog(stream.admissionEntry, stream.getBacklogBytes());
+        getQueue(stream).updateBacklog(stream.admissionEntry, stream.getBacklogBytes());
     }
 
     /** Removes a stream that was paused or closed. */
     void removeStream(OutboundStream stream) {
-        waitingStreams.remove(stream.admissionEntry);
+        getQueue(stream).remove(stream.admissionEntry);
+        leaveAccount(stream);
         waitingLiveStreams.remove(stream);
         backlogFetches.remove(stream);
         fetchingStreams.remove(stream);
@@ -122,6 +156,36 @@ final class FetchAdmission {
         scheduleAdmission();
     }
 
+    private FairQueue<OutboundStream> getQueue(OutboundStream stream) {
+        return stream.blockingAccount == null ? waitingStreams : stream.blockingAccount.waitingStreams;
+    }
+
+    private static void enqueueStream(OutboundStream stream, FairQueue<OutboundStream> queue) {
+        queue.add(stream.admissionEntry, stream.getPriority(), stream.getBacklogBytes());
+    }
+
+    private void leaveAccount(OutboundStream stream) {
+        ReplicaCredit.Account account = stream.blockingAccount;
+        stream.blockingAccount = null;
+        // The account's next turn follows those of the others.
+        if (account != null && blockingAccounts.remove(account) && !account.waitingStreams.isEmpty()) {
+            blockingAccounts.add(account);
+        }
+    }
+
+    /** Returns the queue whose turn it is, or null if no lagging stream may fetch. */
+    private @Nullable FairQueue<OutboundStream> findNextQueue() {
+        for (ReplicaCredit.Account account : blockingAccounts) {
+            if (!account.isSaturated()
+                    && (waitingStreams.isEmpty()
+                            || turnCount == 0
+                            || account.waitingStreams.getTopPriority() >= waitingStreams.getTopPriority())) {
+                return account.waitingStreams;
+            }
+        }
+        return waitingStreams.isEmpty() ? null : waitingStreams;
+    }
+
     private boolean endReservation(OutboundStream stream) {
         return newReservations.remove(stream) || oldReservations.remove(stream);
     }
@@ -131,9 +195,9 @@ final class FetchAdmission {
     }
 
     private boolean canAdmitBacklog() {
-        return !waitingStreams.isEmpty()
-                && bufferedBytes + getReservedBytes() < getTargetBytes()
-                && throttle.allowsFetch(getReservedBytes());
+        return bufferedBytes + getReservedBytes() < getTargetBytes()
+                && throttle.allowsFetch(getReservedBytes())
+                && findNextQueue() != null;
     }
 
     private long getTargetBytes() {
@@ -162,13 +226,24 @@ final class FetchAdmission {
             streams.forEach(OutboundStream::resumeFetching);
         }
         while (canAdmitBacklog()) {
-            OutboundStream stream = waitingStreams.takeNext();
+            FairQueue<OutboundStream> queue = requireNonNull(findNextQueue());
+            OutboundStream stream = queue.takeNext();
+            leaveAccount(stream);
+            ReplicaCredit.Account account = stream.findSaturatedAccount();
+            if (account != null) {
+                stream.blockingAccount = account;
+                blockingAccounts.add(account);
+                enqueueStream(stream, account.waitingStreams);
+                continue;
+            }
+            turnCount = (turnCount + 1) % FairQueue.AGING_PERIOD;
             backlogFetches.add(stream);
             long backlogBytes = stream.getBacklogBytes();
-            waitingStreams.chargeTurn(
-                    backlogBytes == 0 ? averageFetchBytes : Math.min(backlogBytes, LogChunk.FULL_SIZE));
+            long expectedBytes = backlogBytes == 0 ? averageFetchBytes : Math.min(backlogBytes, LogChunk.FULL_SIZE);
+            queue.chargeTurn(expectedBytes);
             fetchingStreams.add(stream);
             newReservations.add(stream);
+            stream.setExpectedFetchBytes(expectedBytes);
             stream.resumeFetching();
         }
         if (!expiryScheduled && !(waitingStreams.isEmpty() && newReservations.isEmpty() && oldReservations.isEmpty())) {
@@ -180,6 +255,7 @@ final class FetchAdmission {
     private void expireReservations() {
         expiryScheduled = false;
         recentlySentBytes -= recentlySentBytes / TARGET_PERIOD_COUNT;
+        oldReservations.forEach(stream -> stream.setExpectedFetchBytes(0));
         oldReservations = newReservations;
         newReservations = new LinkedHashSet<>();
         admitStreams();

@@ -48,7 +48,8 @@ import org.jspecify.annotations.Nullable;
  * sent, subject only to the connection's window.
  *
  * <p>A full window would reduce a hot partition to one fetch per round trip. A lagging stream may therefore also hold as
- * much as the target has released of its backlog, up to a quarter of the window.
+ * much as the target has released of it in about the last second, up to a quarter of the window. While other backlogs wait, it may
+ * hold only {@link #MAX_BUFFERED_BYTES} more than that, because the target appends one batch per partition at a time.
  */
 final class OutboundStream implements ValidatingCursor.Listener, CopyReader.Listener {
     /** Above the credit that a target may leave unreported. */
@@ -85,11 +86,15 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
     /** The buffered bytes that {@link FetchAdmission} counts as fetched without admission. */
     long liveBytes;
 
+    /** The account at which {@link FetchAdmission} lets the stream wait. */
+    ReplicaCredit.@Nullable Account blockingAccount;
+
     private final SourceContext context;
     private final long id;
     private final TopicIdPartition partition;
     private final FetchAdmission admission;
     private final FrameSender sender;
+    private final ReplicaCredit.Share replicaShare;
     private final StreamBuffer buffer;
     private final StreamHealth health;
     private final BacklogEstimator.StreamBacklog backlog;
@@ -112,7 +117,12 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
     private @Nullable LogCursor cursor;
     private Cancellable pendingOpen = () -> {};
     private long unreleasedCredit;
+
+    /** The released credit, decayed with a time constant of one second until {@link #releaseNanos}. */
     private long releasedBacklogCredit;
+
+    private long releaseNanos;
+    private long expectedFetchBytes;
     private int priority;
 
     /** Neither the last fetch nor a later lookup has shown the cursor to be at the end of the log, or nearly so. */
@@ -126,8 +136,10 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
             String targetSite,
             FeedRequest.Subscribe subscribe,
             FetchAdmission admission,
-            FrameSender sender)
+            FrameSender sender,
+            ReplicaCredit replicaCredit)
             throws ProtocolException {
+        replicaShare = replicaCredit.addStream(subscribe.getReplicaIdsList());
         this.context = context;
         this.admission = admission;
         this.sender = sender;
@@ -309,8 +321,24 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
 
     void releaseCredit(long credit) {
         unreleasedCredit -= credit;
-        releasedBacklogCredit = lagging ? Math.min(releasedBacklogCredit + credit, sender.getWindowBytes() / 4) : 0;
+        long nowNanos = context.scheduler().getNanoTime();
+        releasedBacklogCredit = lagging && releasedBacklogCredit > 0
+                ? (long) (releasedBacklogCredit * Math.exp((releaseNanos - nowNanos) / 1e9))
+                : 0;
+        releasedBacklogCredit += lagging ? credit : 0;
+        releaseNanos = nowNanos;
+        updateReplicaShare();
         requestFetchIfAllowed();
+    }
+
+    ReplicaCredit.@Nullable Account findSaturatedAccount() {
+        return replicaShare.findSaturatedAccount();
+    }
+
+    /** Sets the stored size that the stream's accounts reserve for its pending fetch. */
+    void setExpectedFetchBytes(long size) {
+        expectedFetchBytes = size;
+        updateReplicaShare();
     }
 
     /** Writes the next block or event, and returns the credit consumed. */
@@ -320,6 +348,8 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
         unreleasedCredit += credit;
         deliveredOffset.addBlock(buffer.getSentOffset(), sender.getSentCredit() + credit, sender.getReleasedCredit());
         admission.releaseBuffer(this, previousSize - buffer.getSize());
+        admission.recordBlock(previousSize - buffer.getSize(), credit);
+        updateReplicaShare();
         backlog.onWritten(previousSize - buffer.getSize());
         if (buffer.hasWritableEntry()) {
             current &= credit <= MAX_CURRENT_BYTES;
@@ -345,6 +375,7 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
         if (cursor != null) {
             state = State.WAITING_FOR_CREDIT;
             cursor.pause();
+            setExpectedFetchBytes(0);
             admission.removeStream(this);
             requestFetchIfAllowed();
         }
@@ -362,6 +393,7 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
         sender.removeStream(this);
         admission.releaseBuffer(this, buffer.getSize());
         buffer.clear();
+        replicaShare.close();
     }
 
     @Override
@@ -392,6 +424,7 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
         if (size > 0) {
             offerBuffer();
         }
+        setExpectedFetchBytes(0);
         admission.onFetched(this, size);
         if (lagging || !hasCredit()) {
             pauseFetching();
@@ -491,9 +524,24 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
     }
 
     private boolean hasCredit() {
-        return buffer.getSize() < MAX_BUFFERED_BYTES
-                && unreleasedCredit + buffer.getSize()
-                        < Math.max(MIN_STREAM_WINDOW_BYTES + releasedBacklogCredit, 2 * sender.getAvailableCredit());
+        long heldBytes = unreleasedCredit + buffer.getSize();
+        if (buffer.getSize() >= MAX_BUFFERED_BYTES) {
+            return false;
+        }
+        if (heldBytes < MIN_STREAM_WINDOW_BYTES + Math.min(releasedBacklogCredit, sender.getWindowBytes() / 4)) {
+            return true;
+        }
+        // A lagging stream waits for its accounts in the admission.
+        boolean mayUseWindow = lagging
+                ? heldBytes < MAX_BUFFERED_BYTES + releasedBacklogCredit || !admission.hasWaitingStreams()
+                : findSaturatedAccount() == null;
+        return mayUseWindow && heldBytes < 2 * sender.getAvailableCredit();
+    }
+
+    private void updateReplicaShare() {
+        // A target may have released up to one step without reporting it.
+        replicaShare.setCredit(Math.max(0, unreleasedCredit - FeedProtocol.STREAM_CREDIT_STEP)
+                + admission.estimateCredit(buffer.getSize() + expectedFetchBytes));
     }
 
     private void requestFetchIfAllowed() {
@@ -595,6 +643,7 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
             cursor = null;
         }
         admission.removeStream(this);
+        setExpectedFetchBytes(0);
         backlog.clear();
         health.clearError();
         health.clearTransaction();

@@ -35,6 +35,7 @@ final class SourceSession {
     private final String targetSite;
     private final FetchAdmission admission;
     private final FrameSender sender;
+    private final ReplicaCredit replicaCredit;
     private final Cancellable heartbeatTimer;
     private final Cancellable floorTimer;
     private long lastStreamId;
@@ -48,6 +49,7 @@ final class SourceSession {
         targetSite = connection.getPeerSite();
         admission = new FetchAdmission(context.scheduler());
         sender = new FrameSender(context, connection, this::createHeartbeat, admission::isThrottled);
+        replicaCredit = new ReplicaCredit(sender::getWindowBytes, sender::getAvailableCredit);
         heartbeatTimer = context.scheduler().scheduleRepeatedly(HEARTBEAT_INTERVAL, () -> {
             updateThrottle();
             sender.requestHeartbeat();
@@ -61,7 +63,6 @@ final class SourceSession {
         sender.updateWindow(request.getWindowBytes(), request.getReleasedBytes());
         sender.setAcceptsColumns(request.getAcceptsColumns());
         targetPositionsBehind = request.getPositionsBehind();
-        updateThrottle();
         for (long streamId : request.getCancelledStreamIdsList()) {
             OutboundStream stream = streams.remove(streamId);
             if (stream != null) {
@@ -74,11 +75,14 @@ final class SourceSession {
                 stream.releaseCredit(credit.getReleasedBytes());
             }
         }
+        // This also admits the streams for which the released credit has made room.
+        updateThrottle();
         Map<String, Integer> priorities = new HashMap<>();
         for (FeedRequest.Subscribe subscribe : request.getSubscriptionsList()) {
             validateSubscription(subscribe);
             lastStreamId = subscribe.getStreamId();
-            OutboundStream stream = new OutboundStream(context, targetSite, subscribe, admission, sender);
+            OutboundStream stream =
+                    new OutboundStream(context, targetSite, subscribe, admission, sender, replicaCredit);
             streams.put(lastStreamId, stream);
             refreshStream(stream, priorities);
         }

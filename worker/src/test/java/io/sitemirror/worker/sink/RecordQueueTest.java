@@ -51,6 +51,7 @@ class RecordQueueTest {
                             AdoptionChoice.WAIT),
                     RepairBudget.createDefault()),
             new CopyHistories(fixture.syncs.createRecorder(null), new TopicPartition(SinkFixture.COPY, 0)),
+            () -> new int[0],
             0,
             () -> {});
     private final List<String> events = new ArrayList<>();

@@ -218,6 +218,7 @@ public final class DataLaneFixture implements AutoCloseable {
         FeedSubscription subscription;
         OriginPosition position;
         OriginRecord lastRecord;
+        int[] replicaIds = {};
         boolean blocked;
         int heldCredit;
 
@@ -237,6 +238,11 @@ public final class DataLaneFixture implements AutoCloseable {
                 heldCredit = 0;
                 subscription = feed.resume(partition, position, this);
             }
+        }
+
+        @Override
+        public int[] getReplicaIds() {
+            return replicaIds;
         }
 
         @Override

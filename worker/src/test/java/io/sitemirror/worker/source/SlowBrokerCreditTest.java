@@ -1,0 +1,143 @@
+package io.sitemirror.worker.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sitemirror.worker.feed.FeedProtocol;
+import io.sitemirror.worker.source.DataLaneFixture.Subscriber;
+import io.sitemirror.worker.testing.SimulatedLog;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A backlog of several windows, whose copies have three replicas each. */
+class SlowBrokerCreditTest {
+    private static final int PARTITION_COUNT = 180;
+    private static final int RECORD_COUNT = 100;
+    private static final byte[] VALUE = new byte[20_000];
+
+    private final Random random = new Random(1);
+    private final DataLaneFixture lane = new DataLaneFixture(random, UnaryOperator.identity());
+
+    @AfterEach
+    void closeLane() {
+        lane.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void stalledTargetBrokersHoldOnlyTheirOwnPartitions(int stalledBrokerCount) {
+        List<Subscriber> subscribers = subscribeToBacklog(9);
+        subscribers.forEach(subscriber ->
+                subscriber.blocked = Arrays.stream(subscriber.replicaIds).anyMatch(id -> id < stalledBrokerCount));
+        List<Subscriber> others =
+                subscribers.stream().filter(subscriber -> !subscriber.blocked).toList();
+
+        lane.advanceMillis(10_000);
+        assertThat(countRecords(others)).isEqualTo((long) others.size() * RECORD_COUNT);
+        assertThat(sumHeldCredit(subscribers)).isGreaterThan(FeedProtocol.MAX_WINDOW_BYTES * 2L / 3);
+
+        subscribers.forEach(Subscriber::unblock);
+        lane.advanceMillis(5000);
+        assertThat(countRecords(subscribers)).isEqualTo(PARTITION_COUNT * RECORD_COUNT);
+    }
+
+    @Test
+    void liveRecordsOfAStalledTargetBrokerLeaveCreditToOthers() {
+        lane.createExportedTopic("orders", PARTITION_COUNT);
+        List<Subscriber> subscribers = subscribeAll(9);
+        subscribers.forEach(subscriber ->
+                subscriber.blocked = Arrays.stream(subscriber.replicaIds).anyMatch(id -> id == 0));
+        List<Subscriber> others =
+                subscribers.stream().filter(subscriber -> !subscriber.blocked).toList();
+
+        for (int round = 0; round < RECORD_COUNT; round++) {
+            lane.advanceMillis(200);
+            appendToAllPartitions(1);
+        }
+        lane.advanceMillis(500);
+
+        assertThat(countRecords(others)).isEqualTo((long) others.size() * RECORD_COUNT);
+        assertThat(sumHeldCredit(subscribers)).isLessThan(FeedProtocol.MAX_WINDOW_BYTES * 9L / 10);
+    }
+
+    @Test
+    void hotPartitionOfASlowBrokerHoldsLittleMoreThanItsNextBatches() {
+        lane.createExportedTopic("orders", PARTITION_COUNT);
+        appendToAllPartitions(RECORD_COUNT);
+        lane.appendRecords("orders", 0, 5000, VALUE);
+        List<Subscriber> subscribers = subscribeAll(3);
+        subscribers.forEach(subscriber -> subscriber.blocked = true);
+
+        for (int second = 0; second < 4; second++) {
+            lane.advanceMillis(1000);
+            assertThat(subscribers.get(0).heldCredit).isLessThan(6_000_000);
+            for (Subscriber subscriber : subscribers) {
+                int batchCredit =
+                        Math.min(subscriber.heldCredit, subscriber.equals(subscribers.get(0)) ? 1_000_000 : 300_000);
+                subscriber.heldCredit -= batchCredit;
+                subscriber.subscription.releaseCredit(batchCredit);
+            }
+        }
+    }
+
+    @Test
+    void brokersWithAllPartitionsGetTheWholeWindow() {
+        List<Subscriber> subscribers = subscribeToBacklog(3);
+        subscribers.forEach(subscriber -> subscriber.blocked = true);
+
+        lane.advanceMillis(5000);
+
+        assertThat(sumHeldCredit(subscribers)).isGreaterThanOrEqualTo(FeedProtocol.MAX_WINDOW_BYTES);
+    }
+
+    @Test
+    void fetchesFromAStalledOriginBrokerReserveNoCredit() {
+        List<Subscriber> subscribers = subscribeToBacklog(4);
+        lane.advanceMillis(300);
+        IntStream.range(0, PARTITION_COUNT - 10)
+                .forEach(index -> lane.getLog("orders", index).setHealth(SimulatedLog.Health.LEADERLESS));
+        List<Subscriber> others = subscribers.subList(PARTITION_COUNT - 10, PARTITION_COUNT);
+        others.forEach(subscriber -> lane.appendRecords("orders", subscriber.partition.partition(), 100, VALUE));
+
+        lane.advanceMillis(10_000);
+
+        assertThat(countRecords(others)).isEqualTo(10 * (RECORD_COUNT + 100));
+    }
+
+    private List<Subscriber> subscribeToBacklog(int brokerCount) {
+        lane.createExportedTopic("orders", PARTITION_COUNT);
+        appendToAllPartitions(RECORD_COUNT);
+        return subscribeAll(brokerCount);
+    }
+
+    private void appendToAllPartitions(int recordCount) {
+        IntStream.range(0, PARTITION_COUNT).forEach(index -> lane.appendRecords("orders", index, recordCount, VALUE));
+    }
+
+    private List<Subscriber> subscribeAll(int brokerCount) {
+        List<Subscriber> subscribers = IntStream.range(0, PARTITION_COUNT)
+                .mapToObj(index -> lane.subscribe("orders", index))
+                .toList();
+        subscribers.forEach(subscriber -> subscriber.replicaIds =
+                random.ints(0, brokerCount).distinct().limit(3).toArray());
+        return subscribers;
+    }
+
+    private static long countRecords(List<Subscriber> subscribers) {
+        return subscribers.stream()
+                .mapToLong(subscriber -> subscriber.timestamps.size())
+                .sum();
+    }
+
+    private static long sumHeldCredit(List<Subscriber> subscribers) {
+        return subscribers.stream()
+                .mapToLong(subscriber -> subscriber.heldCredit)
+                .sum();
+    }
+}
