@@ -2,14 +2,18 @@ package io.sitemirror.worker.kafka;
 
 import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.runtime.DaemonThreads;
+import io.sitemirror.worker.runtime.HelperThreads;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.runtime.SystemClockScheduler;
+import io.sitemirror.worker.runtime.ThreadPriority;
 import io.sitemirror.worker.runtime.TimerQueue;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -27,10 +31,15 @@ public final class KafkaEventLoop implements SystemClockScheduler, AutoCloseable
     private static final int MIN_COALESCED_RESPONSE_COUNT = 8;
     private static final long CLOSE_TIMEOUT_MS = 5_000;
 
+    /** Leaves a core to the compiler, the collector and the other loops. More than four threads would mostly wait for locks. */
+    private static final int PARALLELISM =
+            Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() - 1));
+
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final TimerQueue timers = new TimerQueue();
     private final BrokerClient brokerClient;
     private final Thread thread;
+    private final HelperThreads helpers;
     private final Cancellable viewSubscription;
     private final Runnable onStopped;
     private volatile boolean polling;
@@ -47,6 +56,7 @@ public final class KafkaEventLoop implements SystemClockScheduler, AutoCloseable
         brokerClient = new BrokerClient(clientProperties, tasks::add);
         viewSubscription = view.subscribe(this, brokerClient::applyView);
         thread = DaemonThreads.createThread(name, this::run);
+        helpers = new HelperThreads("help-" + name, PARALLELISM, ThreadPriority::raiseCurrentPriority);
     }
 
     void start() {
@@ -68,11 +78,21 @@ public final class KafkaEventLoop implements SystemClockScheduler, AutoCloseable
 
     @Override
     public Cancellable schedule(Duration delay, Runnable task) {
-        if (Thread.currentThread() != thread) {
+        if (Thread.currentThread() != thread && !helpers.includesCurrentThread()) {
             throw new IllegalStateException(
                     "Thread " + Thread.currentThread().getName() + " scheduled a timer of thread " + thread.getName());
         }
         return timers.add(getNanoTime() + delay.toNanos(), task);
+    }
+
+    @Override
+    public int getParallelism() {
+        return helpers.getParallelism();
+    }
+
+    @Override
+    public <T> void runInParallel(List<T> elements, Consumer<? super T> action) {
+        helpers.runInParallel(elements, action);
     }
 
     /** Runs the tasks submitted so far, then closes the connections and ends the thread. */
@@ -106,6 +126,7 @@ public final class KafkaEventLoop implements SystemClockScheduler, AutoCloseable
             }
         } finally {
             viewSubscription.cancel();
+            helpers.close();
             brokerClient.close();
             onStopped.run();
         }

@@ -22,6 +22,7 @@ import io.sitemirror.worker.position.store.StateStore;
 import io.sitemirror.worker.proto.StoredShardProgress;
 import io.sitemirror.worker.runtime.Scheduler;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -229,39 +230,27 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
     }
 
     /**
-     * Does the work that has accumulated. Translations are committed again every {@code refreshInterval}.
+     * Does the work that has accumulated in {@code shards}. The steps that do no I/O run in parallel. Translations are
+     * committed again every {@code refreshInterval}.
      *
      * @param saturated whether the next tick can be seconds away, so that no transaction may be postponed to it
      */
-    void runTick(Duration refreshInterval, boolean saturated) {
-        if (session.isClosed()) {
-            return;
+    static void runTicks(Scheduler scheduler, List<PositionShard> shards, Duration refreshInterval, boolean saturated) {
+        List<Tick> ticks = new ArrayList<>();
+        for (PositionShard shard : shards) {
+            if (shard.session.isClosed()) {
+                continue;
+            }
+            shard.producers.runTick();
+            if (shard.phase instanceof Running running) {
+                running.committer().runTick(saturated, shard.importProgress);
+                ticks.add(shard.new Tick(running.reader(), running.committer()));
+            }
         }
-        producers.runTick();
-        if (!(phase instanceof Running running)) {
-            return;
-        }
-        ShardReader reader = running.reader();
-        ShardCommitter committer = running.committer();
-        committer.runTick(saturated, importProgress);
-        engine.convertCommits(conversionNanos);
-        conversionNanos = Math.max(conversionNanos, reader.getCaughtUpNanos());
-        checkLeaderEpoch(reader);
-        if (restartDetected
-                && loadedClampedLeaderEpoch >= 0
-                && loadedClampedLeaderEpoch == clampedStore.getLeaderEpoch()) {
-            // That broker has not restarted. The replay does not wait for its partition.
-            restartDetected = false;
-            progress = progress.toBuilder().clearRestartTimeMs().build();
-        }
-        boolean leaderChanged = reader.getReadPosition().leaderEpoch() != progress.getReadLeaderEpoch();
-        store.storeChanges(leaderChanged, saturated, () -> advanceProgress(reader), committer::skipInterval);
-        if (!saturated || committer.hasTransaction()) {
-            continueLookups();
-        }
-        if (!committer.hasTransaction()) {
-            beginTransactionIfDue(committer, refreshInterval, saturated);
-        }
+        scheduler.runInParallel(ticks, Tick::convertCommits);
+        ticks.forEach(tick -> tick.selectWrites(saturated));
+        scheduler.runInParallel(ticks, tick -> tick.prepareWrites(refreshInterval));
+        ticks.forEach(Tick::sendWrites);
     }
 
     @Override
@@ -328,14 +317,6 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
         }
     }
 
-    /** A translation can need several lookups in a row, which must not each wait for a slow transaction. */
-    private void continueLookups() {
-        if (scheduler.getNanoTime() - lookupNanos >= LOOKUP_INTERVAL_NANOS) {
-            lookupNanos = scheduler.getNanoTime();
-            engine.prefetchTranslations(MAX_LOOKUP_POSITION_COUNT);
-        }
-    }
-
     private void onStateLoaded(StoredShardProgress storedProgress, Set<Long> producerIds) {
         progress = storedProgress;
         loadedClampedLeaderEpoch = progress.hasClampedLeaderEpoch() ? progress.getClampedLeaderEpoch() : -1;
@@ -347,26 +328,6 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
         phase = loading.stateLoaded() && loading.claimFetched()
                 ? new Replaying(new ShardReader(session, claim, engine, progress, this))
                 : loading;
-    }
-
-    private void beginTransactionIfDue(ShardCommitter committer, Duration refreshInterval, boolean saturated) {
-        // One tick for the lookups lets a single request carry all offsets of a group.
-        boolean lookupStarted = engine.takeLookupStarted();
-        if (!committer.tryPrepareTransaction()) {
-            return;
-        }
-        prepared = !prepared && lookupStarted && !saturated;
-        if (prepared) {
-            committer.cancelPreparation();
-            return;
-        }
-        lookupNanos = scheduler.getNanoTime();
-        ShardEngine.PlannedWrites planned = engine.planWrites(refreshInterval, progress, clampedStore);
-        importProgress.beginTransaction(planned.evaluationCount(), planned.queuedCount());
-        if (planned.writes().isEmpty()) {
-            importProgress.finishTransaction(true);
-        }
-        committer.commitWrites(List.copyOf(planned.writes()), planned.queuedCount() > 0);
     }
 
     private StoredShardProgress advanceProgress(ShardReader reader) {
@@ -385,5 +346,82 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
         MirrorScope scope = engine.getScope();
         return scope.configuredSites().stream()
                 .allMatch(site -> site.equals(scope.site()) || importProgress.getTranslatedNanos(site) != null);
+    }
+
+    /** The steps of one tick. Those that run beside other shards' use only this shard's state and the offset translator. */
+    private final class Tick {
+        private final ShardReader reader;
+        private final ShardCommitter committer;
+        private boolean snapshotDue;
+        private boolean lookupsDue;
+        private boolean transactionDue;
+        private ShardEngine.@Nullable PlannedWrites planned;
+
+        Tick(ShardReader reader, ShardCommitter committer) {
+            this.reader = reader;
+            this.committer = committer;
+        }
+
+        void convertCommits() {
+            engine.updateCheckpoints();
+            engine.convertCommits(conversionNanos);
+            conversionNanos = Math.max(conversionNanos, reader.getCaughtUpNanos());
+        }
+
+        void selectWrites(boolean saturated) {
+            checkLeaderEpoch(reader);
+            if (restartDetected
+                    && loadedClampedLeaderEpoch >= 0
+                    && loadedClampedLeaderEpoch == clampedStore.getLeaderEpoch()) {
+                // That broker has not restarted. The replay does not wait for its partition.
+                restartDetected = false;
+                progress = progress.toBuilder().clearRestartTimeMs().build();
+            }
+            boolean leaderChanged = reader.getReadPosition().leaderEpoch() != progress.getReadLeaderEpoch();
+            snapshotDue = store.continueWrites(leaderChanged, saturated);
+            // A translation can need several lookups in a row, which must not each wait for a slow transaction.
+            lookupsDue = (!saturated || committer.hasTransaction())
+                    && scheduler.getNanoTime() - lookupNanos >= LOOKUP_INTERVAL_NANOS;
+            transactionDue = !committer.hasTransaction() && tryPrepareTransaction(saturated);
+            if (lookupsDue || transactionDue) {
+                lookupNanos = scheduler.getNanoTime();
+            }
+        }
+
+        void prepareWrites(Duration refreshInterval) {
+            if (snapshotDue) {
+                store.takeSnapshot(advanceProgress(reader), committer::skipInterval);
+            }
+            if (lookupsDue) {
+                engine.prefetchTranslations(MAX_LOOKUP_POSITION_COUNT);
+            }
+            planned = transactionDue ? engine.planWrites(refreshInterval, progress, clampedStore) : null;
+        }
+
+        void sendWrites() {
+            if (snapshotDue) {
+                store.sendSnapshot();
+            }
+            if (planned != null) {
+                importProgress.beginTransaction(planned.evaluationCount(), planned.queuedCount());
+                if (planned.writes().isEmpty()) {
+                    importProgress.finishTransaction(true);
+                }
+                committer.commitWrites(List.copyOf(planned.writes()), planned.queuedCount() > 0);
+            }
+        }
+
+        private boolean tryPrepareTransaction(boolean saturated) {
+            // One tick for the lookups lets a single request carry all offsets of a group.
+            boolean lookupStarted = engine.takeLookupStarted();
+            if (!committer.tryPrepareTransaction()) {
+                return false;
+            }
+            prepared = !prepared && lookupStarted && !saturated;
+            if (prepared) {
+                committer.cancelPreparation();
+            }
+            return !prepared;
+        }
     }
 }

@@ -11,9 +11,8 @@ import io.sitemirror.worker.position.shell.MirrorScope;
 import io.sitemirror.worker.position.shell.ShardEngine;
 import io.sitemirror.worker.runtime.Backoff;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,7 +50,7 @@ final class ShardSupervisor {
     private static final long LONG_TICK_NANOS = Duration.ofMillis(250).toNanos();
 
     /** The tasks that the current tick has yet to run. */
-    private final Deque<Task> dueTasks = new ArrayDeque<>();
+    private final List<Task> dueTasks = new ArrayList<>();
 
     private final Map<ShardId, Task> tasks = new LinkedHashMap<>();
     private final ShardEngine.Factory engines;
@@ -138,9 +137,16 @@ final class ShardSupervisor {
         }
         long deadlineNanos = context.scheduler().getNanoTime() + SLICE_NANOS;
         while (!dueTasks.isEmpty() && context.scheduler().getNanoTime() - deadlineNanos < 0) {
-            Task task = dueTasks.remove();
-            task.runTick(refreshInterval, saturated);
-            shards.add(task.shard);
+            List<Task> batch = takeDueTasks(saturated);
+            List<PositionShard> batchShards =
+                    batch.stream().map(task -> task.shard).toList();
+            Duration retention = offsetRetention;
+            if (retention != null) {
+                batchShards.forEach(shard -> shard.engine.setOffsetRetention(retention, refreshInterval));
+            }
+            PositionShard.runTicks(context.scheduler(), batchShards, refreshInterval, saturated);
+            batch.forEach(Task::finishTick);
+            shards.addAll(batchShards);
         }
         if (dueTasks.isEmpty()) {
             previousTickDurationNanos = context.scheduler().getNanoTime() - tickStartNanos;
@@ -160,6 +166,18 @@ final class ShardSupervisor {
     /** Returns whether a new shard has yet to import the positions of the other sites. Thread-safe. */
     boolean isImportPending() {
         return importPending;
+    }
+
+    /** Returns the tasks that run together: one or, on a saturated thread, the largest, so that they take similar times. */
+    private List<Task> takeDueTasks(boolean saturated) {
+        if (saturated) {
+            dueTasks.sort(Comparator.comparingInt(task -> -task.shard.engine.countQueuedPositions()));
+        }
+        List<Task> first = dueTasks.subList(
+                0, Math.min(dueTasks.size(), saturated ? context.scheduler().getParallelism() : 1));
+        List<Task> batch = List.copyOf(first);
+        first.clear();
+        return batch;
     }
 
     private List<ShardId> findAssignedShards(List<WorkerInfo> owners) {
@@ -189,14 +207,7 @@ final class ShardSupervisor {
             startShard();
         }
 
-        void runTick(Duration refreshInterval, boolean saturated) {
-            if (shard.isRunning()) {
-                shard.engine.updateCheckpoints();
-            }
-            if (offsetRetention != null) {
-                shard.engine.setOffsetRetention(offsetRetention, refreshInterval);
-            }
-            shard.runTick(refreshInterval, saturated);
+        void finishTick() {
             long nowNanos = context.scheduler().getNanoTime();
             if (failureCount < FAILURE_COUNT_FOR_PROBLEM) {
                 WriteDelay delay = shard.getLongestDelay();

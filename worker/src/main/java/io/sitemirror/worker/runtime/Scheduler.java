@@ -1,7 +1,9 @@
 package io.sitemirror.worker.runtime;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.apache.kafka.common.TopicPartition;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +31,20 @@ public interface Scheduler extends Executor {
         }
         RepeatedTask repeatedTask = new RepeatedTask();
         return () -> repeatedTask.timer.cancel();
+    }
+
+    /** Returns how many threads {@link #runInParallel} uses at most. */
+    default int getParallelism() {
+        return 1;
+    }
+
+    /**
+     * Runs {@code action} for all {@code elements}, in any order and possibly on several threads, and returns when all have
+     * finished. No task or timer runs meanwhile. The actions may use what belongs to this scheduler, including its timers,
+     * but two that share an object must hold one lock while they use it.
+     */
+    default <T> void runInParallel(List<T> elements, Consumer<? super T> action) {
+        elements.forEach(action);
     }
 
     /** Logs an unexpected exception of one of its tasks, which has stopped only {@code partition}. */

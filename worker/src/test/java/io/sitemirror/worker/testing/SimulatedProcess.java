@@ -4,8 +4,10 @@ import io.sitemirror.worker.runtime.Cancellable;
 import io.sitemirror.worker.runtime.Scheduler;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.apache.kafka.common.TopicPartition;
 
 /** The scheduler of one simulated worker, which has its own clock offset and can be paused and killed. */
@@ -15,6 +17,7 @@ public final class SimulatedProcess implements Scheduler {
     private final Duration clockOffset;
     private boolean paused;
     private boolean killed;
+    private int maxParallelCount;
 
     public SimulatedProcess(ManualScheduler simulation, Duration clockOffset) {
         this.simulation = simulation;
@@ -72,6 +75,25 @@ public final class SimulatedProcess implements Scheduler {
             cancelled.set(true);
             timer.cancel();
         };
+    }
+
+    @Override
+    public int getParallelism() {
+        return 3;
+    }
+
+    /** Reverses the order, on which no caller may depend. */
+    @Override
+    public <T> void runInParallel(List<T> elements, Consumer<? super T> action) {
+        maxParallelCount = Math.max(maxParallelCount, elements.size());
+        for (int index = elements.size() - 1; index >= 0; index--) {
+            action.accept(elements.get(index));
+        }
+    }
+
+    /** Returns the largest number of elements in a call of {@link #runInParallel}. */
+    public int getMaxParallelCount() {
+        return maxParallelCount;
     }
 
     private void runDueTasks() {

@@ -46,7 +46,10 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
-/** Routes each call to its partition's translator, which is created at the latest on first use and removed with its topic. */
+/**
+ * Routes each call to its partition's translator, which is created at the latest on first use and removed with its topic. It
+ * belongs to its scheduler. The lock only serializes the calls within {@link Scheduler#runInParallel}, so callbacks need none.
+ */
 public final class SiteTranslator implements OffsetTranslator {
     static final Duration LOG_START_REFRESH_INTERVAL = Duration.ofSeconds(5);
 
@@ -139,20 +142,20 @@ public final class SiteTranslator implements OffsetTranslator {
     }
 
     @Override
-    public @Nullable OriginPosition toOrigin(TopicPartition partition, long offset, int leaderEpoch) {
+    public synchronized @Nullable OriginPosition toOrigin(TopicPartition partition, long offset, int leaderEpoch) {
         ConvertedCommit commit = convertCommit(partition, offset, leaderEpoch, 0);
         return commit == null ? null : commit.position();
     }
 
     @Override
-    public @Nullable ConvertedCommit convertCommit(
+    public synchronized @Nullable ConvertedCommit convertCommit(
             TopicPartition partition, long offset, int leaderEpoch, long timestampMs) {
         PartitionTranslator translator = getTranslator(partition);
         return translator == null ? null : translator.convertCommit(offset, leaderEpoch, timestampMs);
     }
 
     @Override
-    public @Nullable ConvertedCommit convertCommit(
+    public synchronized @Nullable ConvertedCommit convertCommit(
             TopicPartition partition,
             long offset,
             int leaderEpoch,
@@ -166,53 +169,54 @@ public final class SiteTranslator implements OffsetTranslator {
     }
 
     @Override
-    public OffsetValidity validateOffset(TopicPartition partition, long offset, long timestampMs) {
+    public synchronized OffsetValidity validateOffset(TopicPartition partition, long offset, long timestampMs) {
         PartitionTranslator translator = getTranslator(partition);
         return translator == null ? OffsetValidity.PENDING : translator.validateOffset(offset, timestampMs);
     }
 
     @Override
-    public long findTruncationOffset(TopicPartition partition, long offset, long timestampMs) {
+    public synchronized long findTruncationOffset(TopicPartition partition, long offset, long timestampMs) {
         PartitionTranslator translator = getTranslator(partition);
         return translator == null ? -1 : translator.findTruncationOffset(offset, timestampMs);
     }
 
     @Override
-    public @Nullable List<ConvertedCommit> convertDeletedOffset(TopicPartition partition, Uuid topicId, long offset) {
+    public synchronized @Nullable List<ConvertedCommit> convertDeletedOffset(
+            TopicPartition partition, Uuid topicId, long offset) {
         return getTranslator(partition) instanceof CopyTranslator translator
                 ? translator.convertDeletedOffset(topicId, offset)
                 : List.of();
     }
 
     @Override
-    public LogDescription.@Nullable Builder describeMap(TopicPartition partition) {
+    public synchronized LogDescription.@Nullable Builder describeMap(TopicPartition partition) {
         return getTranslator(partition) instanceof CopyTranslator translator ? translator.describeMap() : null;
     }
 
     @Override
-    public @Nullable List<OriginGap> findGaps(TopicPartition partition) {
+    public synchronized @Nullable List<OriginGap> findGaps(TopicPartition partition) {
         return getTranslator(partition) instanceof CopyTranslator translator ? translator.findGaps() : List.of();
     }
 
     @Override
-    public @Nullable LocalPosition toLocal(TopicPartition partition, OriginPosition position) {
+    public synchronized @Nullable LocalPosition toLocal(TopicPartition partition, OriginPosition position) {
         return toLocal(partition, position, null);
     }
 
     @Override
-    public @Nullable LocalPosition toLocal(
+    public synchronized @Nullable LocalPosition toLocal(
             TopicPartition partition, OriginPosition position, @Nullable List<OriginGap> gaps) {
         return toLocal(partition, position, gaps, -1);
     }
 
     @Override
-    public @Nullable LocalPosition toLocal(
+    public synchronized @Nullable LocalPosition toLocal(
             TopicPartition partition, OriginPosition position, @Nullable List<OriginGap> gaps, long groupOffset) {
         return toLocal(partition, position, gaps, groupOffset, 0);
     }
 
     @Override
-    public @Nullable LocalPosition toLocal(
+    public synchronized @Nullable LocalPosition toLocal(
             TopicPartition partition,
             OriginPosition position,
             @Nullable List<OriginGap> gaps,
@@ -225,7 +229,7 @@ public final class SiteTranslator implements OffsetTranslator {
     }
 
     @Override
-    public @Nullable LocalPosition translatePosition(
+    public synchronized @Nullable LocalPosition translatePosition(
             TopicPartition partition,
             HistoryPosition position,
             @Nullable List<OriginGap> gaps,
@@ -238,19 +242,20 @@ public final class SiteTranslator implements OffsetTranslator {
     }
 
     @Override
-    public @Nullable OriginHistory findHistory(TopicPartition partition) {
+    public synchronized @Nullable OriginHistory findHistory(TopicPartition partition) {
         PartitionTranslator translator = getTranslator(partition);
         return translator == null ? null : translator.findHistory();
     }
 
     @Override
-    public @Nullable HistoryPosition identifyPosition(TopicPartition partition, long offset, OriginPosition position) {
+    public synchronized @Nullable HistoryPosition identifyPosition(
+            TopicPartition partition, long offset, OriginPosition position) {
         PartitionTranslator translator = getTranslator(partition);
         return translator == null ? null : translator.identifyPosition(offset, position);
     }
 
     @Override
-    public void addHistoryEntries(TopicPartition partition, List<HistoryEntry> entries) {
+    public synchronized void addHistoryEntries(TopicPartition partition, List<HistoryEntry> entries) {
         receivedChains.addChain(partition, entries);
         storeHistoryEntries(partition, entries);
     }
@@ -291,12 +296,13 @@ public final class SiteTranslator implements OffsetTranslator {
     }
 
     @Override
-    public Map<String, List<CopyEnd>> listUnvalidatedEnds(Predicate<String> siteFilter, int maxCountPerSite) {
+    public synchronized Map<String, List<CopyEnd>> listUnvalidatedEnds(
+            Predicate<String> siteFilter, int maxCountPerSite) {
         return unvalidatedCopies.listEnds(catalog, siteFilter, maxCountPerSite);
     }
 
     @Override
-    public void applyEndVerdicts(String originSite, List<CopyEnd> verdicts) {
+    public synchronized void applyEndVerdicts(String originSite, List<CopyEnd> verdicts) {
         for (CopyEnd verdict : verdicts) {
             String topic = OriginPartition.getRemoteTopicName(originSite, verdict.getTopic());
             if (translators.get(new TopicPartition(topic, verdict.getPartition())) instanceof CopyTranslator copy) {
@@ -306,17 +312,18 @@ public final class SiteTranslator implements OffsetTranslator {
     }
 
     @Override
-    public Map<String, List<AdoptedRecord>> listAdoptedPositions(Predicate<String> siteFilter, int maxCountPerSite) {
+    public synchronized Map<String, List<AdoptedRecord>> listAdoptedPositions(
+            Predicate<String> siteFilter, int maxCountPerSite) {
         return adoptedCopies.listPositions(catalog, siteFilter, maxCountPerSite);
     }
 
     @Override
-    public void locateAdoptedRecords(String originSite, List<AdoptedRecord> records) {
+    public synchronized void locateAdoptedRecords(String originSite, List<AdoptedRecord> records) {
         adoptedCopies.locateRecords(originSite, records);
     }
 
     @Override
-    public void locateAdoptedCommit(TopicPartition partition, long offset) {
+    public synchronized void locateAdoptedCommit(TopicPartition partition, long offset) {
         AdoptedPositionSearch search =
                 getTranslator(partition) instanceof CopyTranslator copy ? copy.getAdoptedSearch() : null;
         if (search != null) {
@@ -325,27 +332,27 @@ public final class SiteTranslator implements OffsetTranslator {
     }
 
     @Override
-    public long findDeletedAdoptedEnd(TopicPartition partition, OriginPosition position) {
+    public synchronized long findDeletedAdoptedEnd(TopicPartition partition, OriginPosition position) {
         return getTranslator(partition) instanceof CopyTranslator copy ? copy.findDeletedAdoptedEnd(position) : 0;
     }
 
     @Override
-    public long findContinuedRecord(TopicPartition partition, CopyEnd end) {
+    public synchronized long findContinuedRecord(TopicPartition partition, CopyEnd end) {
         return getTranslator(partition) instanceof CopyTranslator translator ? translator.findContinuedRecord(end) : -1;
     }
 
     @Override
-    public List<EndedEpoch> listEndedEpochs() {
+    public synchronized List<EndedEpoch> listEndedEpochs() {
         return epochMonitor.listEndedEpochs();
     }
 
     @Override
-    public void mergeEndedEpochs(List<EndedEpoch> endedEpochs) {
+    public synchronized void mergeEndedEpochs(List<EndedEpoch> endedEpochs) {
         epochMonitor.mergeEndedEpochs(endedEpochs);
     }
 
     @Override
-    public boolean isTopicCurrent(TopicPartition partition, long nanoTime) {
+    public synchronized boolean isTopicCurrent(TopicPartition partition, long nanoTime) {
         // Creating the translator includes its topic in the update.
         PartitionTranslator translator = getTranslator(partition);
         boolean metadataCurrent = metadataRequestNanos - nanoTime > 0;
@@ -369,43 +376,43 @@ public final class SiteTranslator implements OffsetTranslator {
     }
 
     @Override
-    public long findLogStart(TopicPartition partition) {
+    public synchronized long findLogStart(TopicPartition partition) {
         PartitionTranslator translator = getTranslator(partition);
         return translator == null ? LocalLog.PENDING : translator.log.findRecentStartOffset();
     }
 
     @Override
-    public long findLogStart(TopicPartition partition, long queryStartNanos) {
+    public synchronized long findLogStart(TopicPartition partition, long queryStartNanos) {
         PartitionTranslator translator = getTranslator(partition);
         return translator == null ? LocalLog.PENDING : translator.log.findRecentStartOffset(queryStartNanos);
     }
 
     @Override
-    public long findLogStartSince(TopicPartition partition, long nanoTime) {
+    public synchronized long findLogStartSince(TopicPartition partition, long nanoTime) {
         PartitionTranslator translator = getTranslator(partition);
         return translator == null ? LocalLog.PENDING : translator.findLogStartSince(nanoTime);
     }
 
     @Override
-    public boolean prefetchLogStart(TopicPartition partition, long nanoTime) {
+    public synchronized boolean prefetchLogStart(TopicPartition partition, long nanoTime) {
         PartitionTranslator translator = getTranslator(partition);
         return translator != null && translator.log.isLoaded() && translator.log.prefetchStartSince(nanoTime);
     }
 
     @Override
-    public long watchLogStart(TopicPartition partition, long offset) {
+    public synchronized long watchLogStart(TopicPartition partition, long offset) {
         PartitionTranslator translator = getTranslator(partition);
         return translator == null ? LocalLog.PENDING : translator.log.watchStartOffset(offset);
     }
 
     @Override
-    public boolean hasDeletedRecords(TopicPartition partition) {
+    public synchronized boolean hasDeletedRecords(TopicPartition partition) {
         PartitionTranslator translator = getTranslator(partition);
         return translator != null && translator.log.isLoaded() && translator.log.getStartOffset() > 0;
     }
 
     @Override
-    public long findLogEnd(TopicPartition partition, long nanoTime) {
+    public synchronized long findLogEnd(TopicPartition partition, long nanoTime) {
         PartitionTranslator translator = getTranslator(partition);
         return translator == null || !translator.log.isLoaded()
                 ? LocalLog.PENDING
@@ -413,18 +420,18 @@ public final class SiteTranslator implements OffsetTranslator {
     }
 
     @Override
-    public @Nullable MappedRecords findStoredMap(TopicIdPartition copy) {
+    public synchronized @Nullable MappedRecords findStoredMap(TopicIdPartition copy) {
         OffsetMap map = store.getIndex().getMap(CopyId.of(copy));
         return map.segments().isEmpty() ? null : map;
     }
 
     @Override
-    public void setChangeListener(ChangeListener listener) {
+    public synchronized void setChangeListener(ChangeListener listener) {
         changeListener = listener;
     }
 
     @Override
-    public void setCatalogListener(Runnable listener) {
+    public synchronized void setCatalogListener(Runnable listener) {
         catalogListener = listener;
     }
 

@@ -162,8 +162,8 @@ final class GapFinder {
     private boolean isRaised(LocalPosition local, Progress converted) {
         return local.kind() == LocalPosition.Kind.RAISED
                 || (local.offset() > 0
-                        && local.offset() == log.findLogStart()
-                        && converted.listGaps().stream().anyMatch(OriginGap::isLostTail));
+                        && Selection.anyMatch(converted.listGaps(), OriginGap::isLostTail)
+                        && local.offset() == log.findLogStart());
     }
 
     /** A group without a commit has not read the former incarnations of an origin topic that is younger than the group. */

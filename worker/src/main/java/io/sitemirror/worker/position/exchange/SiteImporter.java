@@ -18,6 +18,7 @@ import io.sitemirror.worker.proto.CheckpointUpdate;
 import io.sitemirror.worker.proto.ReplicatedGroup;
 import io.sitemirror.worker.runtime.Scheduler;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -39,6 +40,16 @@ import org.jspecify.annotations.Nullable;
 public final class SiteImporter {
     /** Keeps an invalid value from overflowing. */
     private static final long MAX_OPEN_COMMIT_AGE_MS = TimeUnit.DAYS.toMillis(365);
+
+    /** A smaller update takes only a few milliseconds, and arrives many times per second. */
+    private static final int MIN_PARALLEL_ROW_COUNT = 8_000;
+
+    /** The part of an update that concerns one local shard. */
+    private record ShardUpdate(ExchangeState state, List<ReplicatedGroup> facts, List<CheckpointDecoder.Row> rows) {
+        ShardUpdate(ExchangeShard shard) {
+            this(shard.getState(), new ArrayList<>(), new ArrayList<>());
+        }
+    }
 
     /** All commits before {@code completeNanos} have arrived for the local shards in {@code targets}, at {@code arrivalNanos}. */
     private record Coverage(Map<Integer, ExchangeShard> targets, long completeNanos, long arrivalNanos) {}
@@ -208,36 +219,27 @@ public final class SiteImporter {
         @Override
         public void onMessage(ByteBuf message) throws IOException {
             contactNanos = scheduler.getNanoTime();
+            Map<Integer, ExchangeShard> answeredTargets = polledTargets;
+            long answeredNanos = pollNanos;
+            // The source encodes the next part of a large state while this one is imported.
+            sendPoll();
             CheckpointUpdate update =
                     CheckpointUpdate.parseFrom(MessageCompression.decompress(ByteBufUtil.getBytes(message)));
-            List<CheckpointDecoder.Row> rows = decoder.decodeUpdate(update);
-            for (ReplicatedGroup facts : update.getFactsList()) {
-                ExchangeShard target = findTarget(facts.getGroup());
-                if (target != null) {
-                    target.getState().importFacts(sourceSite, facts);
-                }
-            }
-            for (CheckpointDecoder.Row row : rows) {
-                ExchangeShard target = findTarget(row.group());
-                if (target != null) {
-                    target.getState().importRow(sourceSite, row);
-                }
-            }
+            importUpdate(update.getFactsList(), decoder.decodeUpdate(update));
             if (update.hasOpenCommitAfterMs()) {
                 long afterMs = Math.max(update.getOpenCommitAfterMs(), -MAX_OPEN_COMMIT_AGE_MS);
-                openCommits.addReport(pollNanos + TimeUnit.MILLISECONDS.toNanos(afterMs), contactNanos);
+                openCommits.addReport(answeredNanos + TimeUnit.MILLISECONDS.toNanos(afterMs), contactNanos);
             }
             Coverage coverage = new Coverage(
-                    polledTargets,
+                    answeredTargets,
                     Math.min(
                             scheduler.getNanoTime(),
-                            pollNanos + TimeUnit.MILLISECONDS.toNanos(update.getCompleteAfterMs())),
+                            answeredNanos + TimeUnit.MILLISECONDS.toNanos(update.getCompleteAfterMs())),
                     scheduler.getNanoTime());
             truncationNanos = update.getTruncated() ? scheduler.getNanoTime() : truncationNanos;
             BitSet.valueOf(update.getCompleteShards().toByteArray()).stream()
                     .filter(this::ownsShard)
                     .forEach(index -> coverageBySourceShard.put(index, coverage));
-            sendPoll();
         }
 
         @Override
@@ -267,6 +269,33 @@ public final class SiteImporter {
                             .setSourceShards(
                                     encodeBits(IntStream.range(0, owners.size()).filter(this::ownsShard))))
                     .build());
+        }
+
+        private void importUpdate(List<ReplicatedGroup> allFacts, List<CheckpointDecoder.Row> rows) {
+            Map<ExchangeShard, ShardUpdate> updates = new LinkedHashMap<>();
+            for (ReplicatedGroup facts : allFacts) {
+                ExchangeShard target = findTarget(facts.getGroup());
+                if (target != null) {
+                    updates.computeIfAbsent(target, ShardUpdate::new).facts().add(facts);
+                }
+            }
+            for (CheckpointDecoder.Row row : rows) {
+                ExchangeShard target = findTarget(row.group());
+                if (target != null) {
+                    updates.computeIfAbsent(target, ShardUpdate::new).rows().add(row);
+                }
+            }
+
+            if (allFacts.size() + rows.size() < MIN_PARALLEL_ROW_COUNT) {
+                updates.values().forEach(this::importPart);
+            } else {
+                scheduler.runInParallel(List.copyOf(updates.values()), this::importPart);
+            }
+        }
+
+        private void importPart(ShardUpdate update) {
+            update.facts().forEach(facts -> update.state().importFacts(sourceSite, facts));
+            update.rows().forEach(row -> update.state().importRow(sourceSite, row));
         }
 
         private void sendPoll() {

@@ -1,6 +1,7 @@
 package io.sitemirror.worker.position.shell;
 
 import io.sitemirror.worker.position.store.HeapLimitException;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Estimates the heap that the groups of all of a worker's shards use, so that neither growth nor a takeover can exhaust it. */
 final class HeapBudget {
@@ -17,7 +18,7 @@ final class HeapBudget {
 
     private final long maxBytes;
     private final long maxRestoredBytes;
-    private long usedBytes;
+    private final AtomicLong usedBytes = new AtomicLong();
 
     HeapBudget(long maxHeapBytes) {
         maxBytes = (long) (maxHeapBytes * MAX_HEAP_SHARE);
@@ -26,18 +27,18 @@ final class HeapBudget {
 
     /** Adds the counts, which are negative after a removal. */
     void addUsage(int groupCount, int positionCount) {
-        usedBytes += estimateBytes(groupCount, positionCount);
+        usedBytes.addAndGet(estimateBytes(groupCount, positionCount));
     }
 
     /** Returns whether {@code positionCount} further positions leave no room for another one. */
     boolean isExhausted(int positionCount) {
-        return usedBytes + estimateBytes(0, positionCount) >= maxBytes;
+        return usedBytes.get() + estimateBytes(0, positionCount) >= maxBytes;
     }
 
     /** Throws unless a shard's stored groups fit. The shard then keeps its stored state, and loads it again later. */
     void requireRoomToRestore(int groupCount, long positionCount) {
         long bytes = estimateBytes(groupCount, positionCount);
-        if (bytes > 0 && usedBytes + bytes > maxRestoredBytes) {
+        if (bytes > 0 && usedBytes.get() + bytes > maxRestoredBytes) {
             throw new HeapLimitException("its " + groupCount + " groups and " + positionCount
                     + " positions do not fit into the worker's heap beside those of the other shards");
         }

@@ -11,7 +11,7 @@ import org.apache.kafka.common.TopicPartition;
 final class LookupWaiters {
     private final Map<TopicPartition, List<TrackedPosition>> waiters = PartitionMaps.createMap();
 
-    void addPosition(TrackedPosition position) {
+    synchronized void addPosition(TrackedPosition position) {
         if (!position.waiting) {
             position.waiting = true;
             waiters.computeIfAbsent(position.partition, unused -> new ArrayList<>(4))
@@ -20,7 +20,7 @@ final class LookupWaiters {
     }
 
     /** Returns the positions in {@code partition} to their shards' queues. */
-    void resumePositions(TopicPartition partition) {
+    synchronized void resumePositions(TopicPartition partition) {
         for (TrackedPosition position :
                 Objects.requireNonNullElse(waiters.remove(partition), List.<TrackedPosition>of())) {
             position.waiting = false;
@@ -28,7 +28,7 @@ final class LookupWaiters {
         }
     }
 
-    void removeWaiters(GroupTable table, TopicPartition partition) {
+    synchronized void removeWaiters(GroupTable table, TopicPartition partition) {
         waiters.computeIfPresent(partition, (key, positions) -> {
             positions.removeIf(position -> position.group.owner.equals(table));
             return positions.isEmpty() ? null : positions;

@@ -160,6 +160,7 @@ final class PlanRunner implements WritePlanner {
                 && position.topicCheckNanos == TrackedPosition.NO_TIME
                 && view.select(position).findTopic() != null
                 && view.toLocal(received.progress(), position.getCommittedOffset(), 0) != null) {
+            position.prefetched = true;
             return false;
         }
         return prefetchTranslation(position);

@@ -38,6 +38,11 @@ final class ReplayChecker {
         List<Position> checked = group.readPositions().stream()
                 .filter(Position::needsReplayCheck)
                 .toList();
+        // Plans can run beside those of other shards, and must then use no connection.
+        session.getContext().scheduler().execute(session.guardTask(() -> fetchReplayEnds(group, checked)));
+    }
+
+    private void fetchReplayEnds(TrackedGroup group, List<Position> checked) {
         session.getContext()
                 .writer()
                 .fetchOffsets(

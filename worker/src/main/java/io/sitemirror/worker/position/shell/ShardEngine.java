@@ -39,13 +39,13 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
@@ -62,10 +62,10 @@ public final class ShardEngine implements ShardReader.Target, StoredState, Excha
     /** Covers the coordinator's load, after which the session timeouts begin. */
     private static final long MEMBER_REMOVAL_MARGIN_MS = 15_000;
 
-    /** Creates the engines of one worker. */
+    /** Creates the engines of one worker. What they share is thread-safe. */
     public static final class Factory {
         private final LookupWaiters waiters = new LookupWaiters();
-        private final Map<String, Long> importActiveMs = new HashMap<>();
+        private final Map<String, Long> importActiveMs = new ConcurrentHashMap<>();
         private final HeapBudget heap;
 
         public Factory(long maxHeapBytes) {
@@ -367,6 +367,11 @@ public final class ShardEngine implements ShardReader.Target, StoredState, Excha
         markUnconfirmedMembers(progress);
         timer.runStep(refreshInterval, reachability.hasOutage());
         return planner.planWrites(clampedStore);
+    }
+
+    /** Returns the number of queued plans and conversions, which is a measure of the next tick's CPU time. */
+    public int countQueuedPositions() {
+        return table.positionsToPlan.size() + table.positionsToConvert.size();
     }
 
     public WritePlanner getPlanner() {

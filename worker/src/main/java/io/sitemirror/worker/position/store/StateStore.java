@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
 
@@ -93,16 +92,15 @@ public final class StateStore {
     }
 
     /**
-     * Starts a snapshot if one is due or {@code progressChanged}. Runs {@code onAwaited} after a required one.
+     * Continues the writes, and returns whether {@link #takeSnapshot} is due. It is if {@code progressChanged}.
      *
      * @param saturated whether other shards wait for the thread, so that a snapshot which nothing awaits may be postponed
      */
-    public void storeChanges(
-            boolean progressChanged, boolean saturated, Supplier<StoredShardProgress> progress, Runnable onAwaited) {
+    public boolean continueWrites(boolean progressChanged, boolean saturated) {
         clampedStore.storeChanges();
         if (pendingSnapshot != null) {
             if (!partition.isDurable(pendingSnapshot.stateRevision())) {
-                return;
+                return false;
             }
             pendingSnapshot.onDurable().run();
             pendingSnapshot = null;
@@ -112,19 +110,20 @@ public final class StateStore {
             partition.deleteKeys(StateRecords::isLegacyKey);
             partition.sendChanges();
         }
-        if (!partition.isDurable() || !clampedStore.isLoaded() || !(progressChanged || isSnapshotDue(saturated))) {
-            return;
-        }
+        return partition.isDurable() && clampedStore.isLoaded() && (progressChanged || isSnapshotDue(saturated));
+    }
+
+    /** Encodes the changes for {@link #sendSnapshot}, without any I/O. Runs {@code onAwaited} once a required one is durable. */
+    public void takeSnapshot(StoredShardProgress snapshotProgress, Runnable onAwaited) {
 
         long startNanos = session.getNanoTime();
         StateRecords.putProducerIds(partition, claim.getPublishedProducerIds());
         boolean required = state.isStoreRequired();
-        StoredShardProgress snapshotProgress = progress.get();
+
         Runnable completionTask = state.takeStoreCompletionTask();
         state.drainChanges(snapshotProgress).forEach(record -> StateRecords.putRecord(partition, record));
         // Before the progress, it would hide a restart from the successor of an owner that fails in between.
         StateRecords.putLeaderEpoch(partition);
-        partition.sendChanges();
         snapshotNanos = session.getNanoTime();
         clampedIntervalNanos = Math.max(
                 CLAMPED_INTERVAL_NANOS,
@@ -137,6 +136,10 @@ public final class StateStore {
                 onAwaited.run();
             }
         });
+    }
+
+    public void sendSnapshot() {
+        partition.sendChanges();
     }
 
     /** Returns the progress of the last snapshot that this owner has completed. */
