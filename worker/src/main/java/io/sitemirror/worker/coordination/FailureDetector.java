@@ -3,6 +3,7 @@ package io.sitemirror.worker.coordination;
 import io.sitemirror.worker.config.HostPort;
 import io.sitemirror.worker.kafka.membership.GroupProtocol;
 import io.sitemirror.worker.link.Service;
+import io.sitemirror.worker.link.Transport;
 import io.sitemirror.worker.proto.Announcement;
 import io.sitemirror.worker.proto.SiteDescription;
 import java.net.ConnectException;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,6 +32,8 @@ import org.slf4j.LoggerFactory;
  * connection attempts would otherwise cause further evictions, and one observer that receives nothing would evict the whole ring.
  * Neither applies to an observer that observes all other workers and hears one of them.
  *
+ * <p>An observer that is late itself, or hears no worker of any site, evicts only peers that refuse connections.
+ *
  * <p>An observer evicts an incarnation again only after hearing from it, and at most {@link #MAX_EVICTION_COUNT} times until it
  * was healthy for {@link #RECOVERY_TICKS}. A worker that reaches the brokers but not its peers thus costs a bounded number of rebalances.
  */
@@ -44,6 +48,9 @@ final class FailureDetector {
 
     /** After a failover, the workers find the new coordinator up to this long after each other. */
     private static final int FAILOVER_SPREAD_TICKS = 8;
+
+    /** By then, the transport has closed the connections of an observer that receives nothing. */
+    private static final long IDLE_TIMEOUT_TICKS = Transport.IDLE_TIMEOUT.dividedBy(TICK_INTERVAL) + 2;
 
     private static final int RECOVERY_TICKS = 12;
     private static final int MAX_EVICTION_COUNT = 3;
@@ -66,6 +73,8 @@ final class FailureDetector {
     private final WorkerContext context;
     private final GroupMember member;
     private final GroupProtocol protocol;
+    private final BooleanSupplier isResponsive;
+    private final BooleanSupplier hearsOtherSite;
     private final Consumer<SiteDescription> onPeerDescription;
     private List<WorkerInfo> successors = List.of();
     private boolean tickPending;
@@ -75,10 +84,14 @@ final class FailureDetector {
             WorkerContext context,
             GroupMember member,
             GroupProtocol protocol,
+            BooleanSupplier isResponsive,
+            BooleanSupplier hearsOtherSite,
             Consumer<SiteDescription> onPeerDescription) {
         this.context = context;
         this.member = member;
         this.protocol = protocol;
+        this.isResponsive = isResponsive;
+        this.hearsOtherSite = hearsOtherSite;
         this.onPeerDescription = onPeerDescription;
     }
 
@@ -108,6 +121,14 @@ final class FailureDetector {
     List<Announcement> getHeartbeats() {
         return peers.values().stream()
                 .filter(peer -> peer.receiver.isConnected())
+                .map(peer -> peer.receiver.getAnnouncement())
+                .toList();
+    }
+
+    /** Like {@link #getHeartbeats}, without the peers whose next heartbeat is late. */
+    List<Announcement> getRecentHeartbeats() {
+        return peers.values().stream()
+                .filter(Peer::isHeard)
                 .map(peer -> peer.receiver.getAnnouncement())
                 .toList();
     }
@@ -168,7 +189,8 @@ final class FailureDetector {
                 evictedWorkers.remove(worker.address());
             }
             if (reason != null
-                    && (heartbeatReceived || isRefusingConnections() || canEvictUnheardPeers())
+                    && (isRefusingConnections()
+                            || ((heartbeatReceived || canEvictUnheardPeers()) && isObserverHealthy()))
                     && !evictionInFlight
                     && member.isCoordinatorReachable()
                     && getEvictions().recovered()
@@ -202,6 +224,18 @@ final class FailureDetector {
         void close() {
             receiver.close();
             clearProblem();
+        }
+
+        private boolean isHeard() {
+            return receiver.isConnected() && heartbeatReceived && silentTicks < LATE_HEARTBEAT_TICKS;
+        }
+
+        /** An observer with a single peer has no faster evidence than its connections to other sites. */
+        private boolean isObserverHealthy() {
+            return isResponsive.getAsBoolean()
+                    && (peers.values().stream().anyMatch(Peer::isHeard)
+                            || (hearsOtherSite.getAsBoolean()
+                                    && (successors.size() == 1 || silentTicks >= IDLE_TIMEOUT_TICKS)));
         }
 
         private Evictions getEvictions() {

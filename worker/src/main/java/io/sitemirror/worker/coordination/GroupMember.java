@@ -35,6 +35,8 @@ import org.slf4j.LoggerFactory;
  * STABLE  -> JOINING  the coordinator reports a rebalance or an eviction, the configured sites changed,
  *                     this worker's file changed while any worker is on standby,
  *                     or this worker has capacity for more shards, has another weight, or has to give them up
+ * any     -> WITHDRAWN  its {@link ShardWeight} is 0, or it was removed from the group and is still late
+ * WITHDRAWN -> JOINING  neither holds, or the group has no other member
  * any     -> LEFT     the worker shuts down
  * </pre>
  *
@@ -52,6 +54,7 @@ final class GroupMember {
         JOINING,
         SYNCING,
         STABLE,
+        WITHDRAWN,
         LEFT
     }
 
@@ -59,6 +62,7 @@ final class GroupMember {
     private final WorkerContext context;
     private final SiteIdentity identity;
     private final GroupProtocol protocol;
+    private final ShardWeight weight;
     private final GroupProblems problems;
     private final Runnable onChange;
     private State state = State.JOINING;
@@ -79,10 +83,16 @@ final class GroupMember {
     private boolean coordinatorLost;
 
     /** {@code onChange} runs after each change of state or assignment. */
-    GroupMember(WorkerContext context, SiteIdentity identity, GroupProtocol protocol, Runnable onChange) {
+    GroupMember(
+            WorkerContext context,
+            SiteIdentity identity,
+            GroupProtocol protocol,
+            ShardWeight weight,
+            Runnable onChange) {
         this.context = context;
         this.identity = identity;
         this.protocol = protocol;
+        this.weight = weight;
         this.onChange = onChange;
         problems = new GroupProblems(context);
         reachableUntilNanos = context.scheduler().getNanoTime();
@@ -107,7 +117,12 @@ final class GroupMember {
     }
 
     void joinGroup() {
+        if (mustStayOut()) {
+            withdrawFromGroup();
+            return;
+        }
         enterState(State.JOINING);
+        weightPercent = weight.getPercent();
         joinedOrigins = context.getOrigins();
         joinedDigests = ConfigDigests.computeDigests(context.config().get());
         evaluatedCapacityPercent = context.capacityPercent().getAsInt();
@@ -210,11 +225,27 @@ final class GroupMember {
         }
     }
 
-    /** Starts a rebalance if the value has changed. It is ignored during a rebalance, so the caller repeats it. */
-    void setWeight(int percent) {
-        if (state == State.STABLE && weightPercent != percent) {
-            weightPercent = percent;
+    /** Applies a change of the weight. Only a weight of 0 interrupts a rebalance. */
+    void checkWeight() {
+        boolean changed = switch (state) {
+            case STABLE -> weight.getPercent() != weightPercent;
+            case JOINING, SYNCING -> weight.getPercent() == 0;
+            case WITHDRAWN -> !mustStayOut();
+            case LEFT -> false;
+        };
+        if (changed) {
             joinGroup();
+        }
+    }
+
+    /** Receives the instance IDs of the group's members while this worker has no current assignment. */
+    void onMembersListed(List<String> instanceIds) {
+        String ownId = context.self().address().toString();
+        if (state == State.WITHDRAWN && instanceIds.stream().allMatch(ownId::equals)) {
+            weight.onEmptyGroup();
+            joinGroup();
+        } else if (state == State.WITHDRAWN && instanceIds.contains(ownId)) {
+            requestOwnRemoval();
         }
     }
 
@@ -233,11 +264,31 @@ final class GroupMember {
             return;
         }
         assignment = peerAssignment;
-        if (state == State.JOINING) {
+        if (state == State.JOINING || state == State.WITHDRAWN) {
             onChange.run();
         } else {
             joinGroup();
         }
+    }
+
+    private boolean mustStayOut() {
+        return weight.getPercent() == 0 || (memberId.equals(GroupProtocol.NO_MEMBER_ID) && !weight.isResponsive());
+    }
+
+    /** A member without shards would still delay every rebalance, and the leases that need all members' acknowledgement. */
+    private void withdrawFromGroup() {
+        if (state != State.WITHDRAWN) {
+            LOG.info("Staying out of the group until this worker keeps up");
+            memberId = GroupProtocol.NO_MEMBER_ID;
+            generation = NO_GENERATION;
+            enterState(State.WITHDRAWN);
+            requestOwnRemoval();
+        }
+    }
+
+    private void requestOwnRemoval() {
+        protocol.removeMember(
+                context.self().address().toString(), "the worker does not keep up", () -> {}, problems::onFailure);
     }
 
     private void onHeartbeatResult(Optional<KafkaException> failure) {

@@ -10,7 +10,6 @@ import io.sitemirror.worker.link.Transport;
 import io.sitemirror.worker.runtime.FaultHandler;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.status.ProblemRegistry;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -63,7 +62,7 @@ public final class GroupMembership implements Membership, AutoCloseable {
             ProblemRegistry problems,
             WarmUp warmUp) {
         KafkaEventLoop eventLoop = clients.startEventLoop("membership");
-        return new GroupMembership(
+        GroupMembership membership = new GroupMembership(
                 new WorkerContext(
                         site,
                         self,
@@ -72,10 +71,12 @@ public final class GroupMembership implements Membership, AutoCloseable {
                         transport,
                         problems,
                         warmUp::getCapacityPercent,
-                        new CpuSampler(Path.of("/proc"))::sampleUsage),
+                        ProbeRoute.create(clients::getShardEventLoops)),
                 registry,
                 new BrokerGroupProtocol(eventLoop, GROUP_ID, self.address().toString()),
                 eventLoop::close);
+        warmUp.setKeepingUpCondition(membership::isKeepingUp);
+        return membership;
     }
 
     @Override
@@ -103,6 +104,11 @@ public final class GroupMembership implements Membership, AutoCloseable {
                 coordinator.getMember().confirmAssignment(onConfirmed);
             }
         });
+    }
+
+    /** Returns false while this worker is much slower than its peers. */
+    boolean isKeepingUp() {
+        return coordinator == null || coordinator.isKeepingUp();
     }
 
     /** Leaves the group, so that the other workers take over at once, and stops the thread. */

@@ -53,6 +53,7 @@ final class MemberLookup {
                             instanceIds.stream().flatMap(MemberLookup::parseWorker))
                     .forEach(worker -> workers.putIfAbsent(worker.address(), worker));
             onMembers.accept(List.copyOf(workers.values()));
+            member.onMembersListed(instanceIds);
         }
     }
 

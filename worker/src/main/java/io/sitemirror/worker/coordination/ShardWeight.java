@@ -1,142 +1,255 @@
 package io.sitemirror.worker.coordination;
 
+import io.sitemirror.worker.proto.Announcement;
 import io.sitemirror.worker.runtime.Backoff;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The size of this worker's share of the shards, relative to a normal worker's.
+ * The size of this worker's share of the shards, relative to a normal worker's. At 0 the worker stays out of the group.
  *
- * <p>A worker's <i>CPU availability</i> is the percentage of its threads' runnable time in which they ran. The weight follows
- * its ratio to that of the worker's peers, so it stays full if all are equally overloaded. Fewer shards can raise the
- * availability, so each rise of the weight doubles the delay of the next.
+ * <p>A worker keeps up while the delay of its {@link DelayProbe} is within a limit that follows its peers' delays, so the weight
+ * stays full if all are equally overloaded. The excess over that limit accumulates, so a larger one lowers the weight sooner. A
+ * worker may keep up only because it has fewer shards, so the weight rises in steps, and each relapse doubles their interval.
  */
 final class ShardWeight {
     static final int FULL_PERCENT = 100;
 
-    /** The availability of a worker that has no measurement. */
-    static final int UNKNOWN_AVAILABILITY = 0;
-
     private static final Logger LOG = LoggerFactory.getLogger(ShardWeight.class);
-    private static final long SAMPLE_INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
-    private static final int WINDOW_SAMPLE_COUNT = 3;
+    private static final int MIN_MEMBER_PERCENT = 25;
+    private static final int WINDOW_SAMPLE_COUNT = 12;
+    private static final int LIMIT_PER_PEER_DELAY = 3;
 
-    /** The weight falls once the relative availability has been below this fraction of it for {@link #FALL_DELAY}. */
-    private static final double FALL_THRESHOLD = 0.5;
+    /** With less, even a slow worker keeps up. */
+    private static final long MIN_LIMIT_MS = 40;
 
-    private static final Duration FALL_DELAY = Duration.ofSeconds(14);
+    /** A worker with this delay also holds up rebalances and leases, so it leaves the group. */
+    private static final long SEVERE_DELAY_MS = 400;
 
-    /** The average number of threads that must be waiting for a CPU. With fewer, even a slow machine keeps up. */
-    private static final double MIN_WAITING_THREAD_COUNT = 1;
+    /** Applies while no peer is comparable. */
+    private static final long ABSOLUTE_LIMIT_MS = SEVERE_DELAY_MS / 2;
 
-    /** Keeps enough work at a slow worker to measure its recovery. */
-    private static final int MIN_PERCENT = 25;
+    /** One pause is over when the worker notices it, so a fall needs at least this many late samples. */
+    private static final int MIN_LATE_SAMPLE_COUNT = 3;
 
-    private static final int MIN_RISE_PERCENT = 25;
+    private static final long FALL_EXCESS_MS = 1_500;
+    private static final long MAX_SAMPLE_EXCESS_MS = FALL_EXCESS_MS / MIN_LATE_SAMPLE_COUNT;
 
-    /** The weight rises once the relative availability has been above this fraction of the new weight for the rise delay. */
-    private static final double RISE_THRESHOLD = 0.8;
+    /** What a late sample adds at least, and any other subtracts. */
+    private static final long MIN_SAMPLE_EXCESS_MS = FALL_EXCESS_MS / WINDOW_SAMPLE_COUNT;
 
-    private static final Duration MIN_RISE_DELAY = Duration.ofMinutes(1);
+    /** Loading new shards, and running code that is not yet compiled, may occupy the shards' threads for this long. */
+    private static final long TAKEOVER_ALLOWANCE_MS = 1_000;
+
+    private static final Duration TAKEOVER_DURATION = Duration.ofSeconds(10);
+
+    /** After two stalls within this interval, the worker is unresponsive until its peers could have completed a takeover. */
+    private static final Duration REPEATED_STALL_INTERVAL = Duration.ofSeconds(30);
+
+    private static final Duration UNRESPONSIVE_DURATION = Duration.ofSeconds(5);
+    private static final Duration MIN_RISE_DELAY = Duration.ofSeconds(20);
     private static final Duration MAX_RISE_DELAY = Duration.ofMinutes(16);
 
-    private record Sample(long nanoTime, CpuUsage usage) {}
+    /** The latest sample is first. */
+    private final Deque<Long> delaysMs = new ArrayDeque<>();
 
-    private final Deque<Sample> samples = new ArrayDeque<>();
-    private final Backoff riseDelay = new Backoff(MIN_RISE_DELAY, MAX_RISE_DELAY);
+    private final Backoff riseBackoff = new Backoff(MIN_RISE_DELAY, MAX_RISE_DELAY);
     private final WorkerContext context;
+    private final Supplier<List<Announcement>> peerHeartbeats;
+    private final DelayProbe probe;
+    private Duration riseDelay = MIN_RISE_DELAY;
     private int percent = FULL_PERCENT;
-    private int availabilityPercent = UNKNOWN_AVAILABILITY;
+    private long shardCount;
+    private boolean hasPeers;
+    private boolean lastChangeWasRise = true;
+    private boolean lastSampleStalled;
+    private boolean stallRepeated;
+    private volatile boolean keepingUp = true;
+    private long excessMs;
+    private long takeoverNanos;
+    private long stallNanos;
+    private long keepingUpSinceNanos;
     private long changeNanos;
-    private long slowSinceNanos;
-    private long fastSinceNanos;
 
-    /** The highest weight that all samples since {@link #fastSinceNanos} support. */
-    private int supportedPercent;
-
-    ShardWeight(WorkerContext context) {
+    /** {@code peerHeartbeats} returns the last heartbeat of each peer that this worker currently hears. */
+    ShardWeight(WorkerContext context, Supplier<List<Announcement>> peerHeartbeats) {
         this.context = context;
-        restartDelays(context.scheduler().getNanoTime());
+        this.peerHeartbeats = peerHeartbeats;
+        probe = new DelayProbe(context, this::addSample);
+        changeNanos = context.scheduler().getNanoTime();
+        takeoverNanos = changeNanos;
+        stallNanos = changeNanos - REPEATED_STALL_INTERVAL.toNanos();
     }
 
     int getPercent() {
         return percent;
     }
 
-    int getAvailabilityPercent() {
-        return availabilityPercent;
+    /** Returns the delay that peers compare theirs with. An overdue probe raises it before its sample does. */
+    int getDelayMs() {
+        return (int) Math.min(Math.max(computeTypicalDelayMs(), probe.getOverdueMs()), Integer.MAX_VALUE);
     }
 
-    /** {@code peerAvailabilities} are those of the peers that could take over shards, and may be unknown. */
-    void onTick(List<Integer> peerAvailabilities) {
-        long nowNanos = context.scheduler().getNanoTime();
-        if (!samples.isEmpty() && nowNanos - samples.getLast().nanoTime() < SAMPLE_INTERVAL_NANOS) {
+    /** Returns false if this worker has peers and stalls, even before that lowers its weight. */
+    boolean isResponsive() {
+        return !hasPeers
+                || !(lastSampleStalled
+                        || (stallRepeated && !hasElapsed(stallNanos, UNRESPONSIVE_DURATION))
+                        || isStall(probe.getOverdueMs()));
+    }
+
+    /** Returns whether the last probes were within the limit. Thread-safe. */
+    boolean isKeepingUp() {
+        return keepingUp;
+    }
+
+    void onTick() {
+        probe.onTick();
+    }
+
+    void setAssignment(SiteAssignment assignment) {
+        long newShardCount = ShardPools.getOwners(assignment).values().stream()
+                .flatMap(List::stream)
+                .filter(context.self()::equals)
+                .count();
+        if (newShardCount > shardCount) {
+            takeoverNanos = context.scheduler().getNanoTime();
+        }
+        shardCount = newShardCount;
+        hasPeers = !assignment.workers().equals(List.of(context.self()));
+    }
+
+    /** Makes this worker accept shards whatever its delay, because the group has no other member. */
+    void onEmptyGroup() {
+        hasPeers = false;
+        if (percent == 0) {
+            setPercent(MIN_MEMBER_PERCENT);
+        }
+    }
+
+    private void addSample(DelayProbe.Sample sample) {
+        delaysMs.addFirst(sample.totalDelayMs());
+        if (delaysMs.size() > WINDOW_SAMPLE_COUNT) {
+            delaysMs.removeLast();
+        }
+        boolean takingOver = !hasElapsed(takeoverNanos, TAKEOVER_DURATION)
+                || context.capacityPercent().getAsInt() < WarmUp.FULL_CAPACITY_PERCENT;
+        long delayMs = takingOver
+                ? Math.max(sample.startDelayMs(), sample.totalDelayMs() - TAKEOVER_ALLOWANCE_MS)
+                : sample.totalDelayMs();
+        long limitMs = computeLimitMs();
+        LOG.debug("Probe: {}, limit {} ms, excess {} ms, weight {}%", sample, limitMs, excessMs, percent);
+        recordStall(isStall(delayMs));
+        long sampleExcessMs = delayMs > limitMs && hasReference()
+                ? Math.max(MIN_SAMPLE_EXCESS_MS, Math.min(delayMs - limitMs, MAX_SAMPLE_EXCESS_MS))
+                : -MIN_SAMPLE_EXCESS_MS;
+        excessMs = Math.max(0, Math.min(excessMs + sampleExcessMs, FALL_EXCESS_MS));
+        keepingUp = computeTypicalDelayMs() <= limitMs || !hasReference();
+        if (2 * computeTypicalDelayMs() > limitMs || lastSampleStalled) {
+            keepingUpSinceNanos = context.scheduler().getNanoTime();
+        }
+        if (excessMs == FALL_EXCESS_MS
+                && computeTypicalDelayMs() > 2 * findPeerDelayMs().orElse(0)) {
+            lowerWeight(chooseLowerPercent(limitMs));
+        } else if (percent < FULL_PERCENT && hasElapsed(keepingUpSinceNanos, riseDelay)) {
+            lastChangeWasRise = true;
+            setPercent(Math.min(Math.max(MIN_MEMBER_PERCENT, 2 * percent), FULL_PERCENT));
+        }
+    }
+
+    private boolean isStall(long delayMs) {
+        return delayMs > Math.max(SEVERE_DELAY_MS, computeLimitMs());
+    }
+
+    private void recordStall(boolean stalled) {
+        lastSampleStalled = stalled;
+        if (stalled) {
+            stallRepeated = !hasElapsed(stallNanos, REPEATED_STALL_INTERVAL);
+            stallNanos = context.scheduler().getNanoTime();
+        }
+    }
+
+    /** Each move of shards costs time, so a worker that is far over its limit takes one large step. */
+    private int chooseLowerPercent(long limitMs) {
+        long recentDelayMs = computeMedianDelayMs(MIN_LATE_SAMPLE_COUNT);
+        if (recentDelayMs < 2 * limitMs && percent > MIN_MEMBER_PERCENT) {
+            return percent / 2;
+        }
+        return recentDelayMs >= SEVERE_DELAY_MS ? 0 : MIN_MEMBER_PERCENT;
+    }
+
+    private void lowerWeight(int newPercent) {
+        if (newPercent >= percent) {
             return;
         }
-        samples.add(new Sample(nowNanos, context.cpuUsage().get()));
-        if (samples.size() <= WINDOW_SAMPLE_COUNT) {
-            restartDelays(nowNanos);
-            return;
+        if (percent == FULL_PERCENT && hasElapsed(changeNanos, MAX_RISE_DELAY)) {
+            riseBackoff.reset();
         }
-        Sample oldest = samples.remove();
-        CpuUsage usage = samples.getLast().usage().subtract(oldest.usage());
-        availabilityPercent = usage.runNanos() > 0
-                ? (int) Math.max(1, 100 * usage.runNanos() / (usage.runNanos() + Math.max(0, usage.withheldNanos())))
-                : UNKNOWN_AVAILABILITY;
-        updateWeight(
-                computeRelativePercent(peerAvailabilities),
-                usage.withheldNanos() >= MIN_WAITING_THREAD_COUNT * (nowNanos - oldest.nanoTime()),
-                nowNanos);
+        if (lastChangeWasRise) {
+            riseDelay = riseBackoff.nextDelay();
+        }
+        lastChangeWasRise = false;
+        setPercent(newPercent);
     }
 
-    /** Compares with the lower median, because fewer than half of the peers could not carry the load. */
-    private int computeRelativePercent(List<Integer> peerAvailabilities) {
-        List<Integer> known = peerAvailabilities.stream()
-                .filter(availability -> availability > UNKNOWN_AVAILABILITY)
-                .sorted()
-                .toList();
-        return known.isEmpty() || availabilityPercent == UNKNOWN_AVAILABILITY
-                ? FULL_PERCENT
-                : FULL_PERCENT * availabilityPercent / known.get((known.size() - 1) / 2);
+    /** A worker that is late and hears none of its peers is the one at fault. */
+    private boolean hasReference() {
+        return hasPeers
+                && (findPeerDelayMs().isPresent() || peerHeartbeats.get().isEmpty());
     }
 
-    private void updateWeight(int relativePercent, boolean starved, long nowNanos) {
-        if (!starved || relativePercent >= FALL_THRESHOLD * percent) {
-            slowSinceNanos = nowNanos;
-        }
-        supportedPercent = Math.min(supportedPercent, (int) (relativePercent / RISE_THRESHOLD));
-        if (supportedPercent < Math.min(FULL_PERCENT, percent + MIN_RISE_PERCENT)) {
-            fastSinceNanos = nowNanos;
-            supportedPercent = FULL_PERCENT;
-        }
-        if (percent > MIN_PERCENT && nowNanos - slowSinceNanos >= FALL_DELAY.toNanos()) {
-            if (percent == FULL_PERCENT && nowNanos - changeNanos > MAX_RISE_DELAY.toNanos()) {
-                riseDelay.reset();
-            }
-            setPercent(Math.max(MIN_PERCENT, relativePercent), relativePercent, nowNanos);
-        } else if (percent < FULL_PERCENT
-                && nowNanos - fastSinceNanos >= riseDelay.getDelay().toNanos()) {
-            riseDelay.nextDelay();
-            setPercent(supportedPercent, relativePercent, nowNanos);
-        }
+    private long computeLimitMs() {
+        OptionalLong peerDelayMs = findPeerDelayMs();
+        return peerDelayMs.isPresent()
+                ? Math.max(MIN_LIMIT_MS, LIMIT_PER_PEER_DELAY * peerDelayMs.getAsLong())
+                : ABSOLUTE_LIMIT_MS;
     }
 
-    private void setPercent(int newPercent, int relativePercent, long nowNanos) {
+    /** Omits the peers that are earlier in their warm-up, because they have less load. */
+    private OptionalLong findPeerDelayMs() {
+        int capacityPercent = context.capacityPercent().getAsInt();
+        return findUpperMedian(peerHeartbeats.get().stream()
+                .filter(heartbeat -> heartbeat.hasDelayMs() && heartbeat.getCapacityPercent() >= capacityPercent)
+                .mapToLong(heartbeat -> Integer.toUnsignedLong(heartbeat.getDelayMs())));
+    }
+
+    /** The median ignores single garbage collections. The mean counts if long pauses leave most probes on time. */
+    private long computeTypicalDelayMs() {
+        long meanMs = delaysMs.stream().mapToLong(Long::longValue).sum() / WINDOW_SAMPLE_COUNT;
+        return Math.max(computeMedianDelayMs(WINDOW_SAMPLE_COUNT), meanMs / LIMIT_PER_PEER_DELAY);
+    }
+
+    private long computeMedianDelayMs(int sampleCount) {
+        return findUpperMedian(delaysMs.stream().limit(sampleCount).mapToLong(Long::longValue))
+                .orElse(0);
+    }
+
+    /** Of two peers this is the slower one, because the other could not carry the load alone. */
+    private static OptionalLong findUpperMedian(LongStream values) {
+        long[] sorted = values.sorted().toArray();
+        return sorted.length == 0 ? OptionalLong.empty() : OptionalLong.of(sorted[sorted.length / 2]);
+    }
+
+    private boolean hasElapsed(long startNanos, Duration duration) {
+        return context.scheduler().getNanoTime() - startNanos >= duration.toNanos();
+    }
+
+    private void setPercent(int newPercent) {
         LOG.info(
-                "Asking for {}% of a normal share of the shards: the CPU availability is {}%, which is {}% of the peers'",
-                newPercent, availabilityPercent, relativePercent);
+                "Asking for {}% of a normal share of the shards: work waits {} ms in this worker, and {} ms in its peers",
+                newPercent,
+                computeMedianDelayMs(MIN_LATE_SAMPLE_COUNT),
+                peerHeartbeats.get().stream().map(Announcement::getDelayMs).toList());
         percent = newPercent;
-        restartDelays(nowNanos);
-    }
-
-    private void restartDelays(long nowNanos) {
-        changeNanos = nowNanos;
-        slowSinceNanos = nowNanos;
-        fastSinceNanos = nowNanos;
-        supportedPercent = FULL_PERCENT;
+        excessMs = 0;
+        changeNanos = context.scheduler().getNanoTime();
+        keepingUpSinceNanos = changeNanos;
     }
 }

@@ -32,6 +32,7 @@ final class SiteCoordinator {
     private final Cancellable tickTimer;
     private final Cancellable configSubscription;
     private Map<String, Long> configDigests = Map.of();
+    private int announcedDelayMs;
     private @Nullable SiteDescription description;
     private @Nullable SiteDescription descriptionWithRemoteSites;
 
@@ -45,9 +46,15 @@ final class SiteCoordinator {
         this.context = context;
         this.identity = identity;
         this.assignments = assignments;
-        member = new GroupMember(context, identity, protocol, this::onMemberChange);
-        weight = new ShardWeight(context);
-        failureDetector = new FailureDetector(context, member, protocol, this::adoptRemoteSites);
+        weight = new ShardWeight(context, this::getRecentHeartbeats);
+        member = new GroupMember(context, identity, protocol, weight, this::onMemberChange);
+        failureDetector = new FailureDetector(
+                context,
+                member,
+                protocol,
+                weight::isResponsive,
+                () -> !getReachableSites().isEmpty(),
+                this::adoptRemoteSites);
         memberLookup = new MemberLookup(member, protocol, failureDetector::setWorkers);
         verifier = new ClusterIdVerifier(context, registry, identity.clusterId());
         configCheck = new LocalConfigCheck(context);
@@ -66,6 +73,11 @@ final class SiteCoordinator {
         return connectivity.isSiteReachable(site);
     }
 
+    /** This method is thread-safe. */
+    boolean isKeepingUp() {
+        return weight.isKeepingUp();
+    }
+
     void stop(Runnable onDone) {
         tickTimer.cancel();
         configSubscription.cancel();
@@ -76,6 +88,7 @@ final class SiteCoordinator {
     }
 
     private void onTick() {
+        weight.onTick();
         member.checkCapacity();
         member.sendHeartbeat();
         memberLookup.onTick();
@@ -87,19 +100,14 @@ final class SiteCoordinator {
                     remoteSites.keySet(), getReachableSites(), failureDetector.getHeartbeats(), needsLocalPeer());
         }
         member.setConnectivityPenalty(connectivity.getPenalty());
-        weight.onTick(getPeerAvailabilities());
-        member.setWeight(weight.getPercent());
+        member.checkWeight();
+        announcedDelayMs = weight.getDelayMs();
         announceState();
         heartbeatAnnouncer.sendToAll();
     }
 
-    /** Omits the peers that are earlier in their warm-up, because their load is not comparable. */
-    private List<Integer> getPeerAvailabilities() {
-        int capacityPercent = context.capacityPercent().getAsInt();
-        return failureDetector.getHeartbeats().stream()
-                .filter(heartbeat -> heartbeat.getCapacityPercent() >= capacityPercent)
-                .map(Announcement::getCpuAvailabilityPercent)
-                .toList();
+    private List<Announcement> getRecentHeartbeats() {
+        return failureDetector.getRecentHeartbeats();
     }
 
     /** A link's owner leases to its own workers, and only a local worker may relay that. */
@@ -136,6 +144,7 @@ final class SiteCoordinator {
         SiteAssignment assignment = member.getAssignment();
         if (assignment != null && !assignment.equals(assignments.get().get(context.site()))) {
             failureDetector.setWorkers(assignment.workers());
+            weight.setAssignment(assignment);
             startDialing();
             publishAssignments();
             updateDescription();
@@ -224,7 +233,7 @@ final class SiteCoordinator {
                 .setCoordinatorReachable(member.isCoordinatorReachable())
                 .addAllReachableSites(getReachableSites())
                 .setCapacityPercent(context.capacityPercent().getAsInt())
-                .setCpuAvailabilityPercent(weight.getAvailabilityPercent())
+                .setDelayMs(announcedDelayMs)
                 .setRebalancing(!member.isStable())
                 .build());
     }

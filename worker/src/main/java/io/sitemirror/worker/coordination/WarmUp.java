@@ -30,7 +30,13 @@ public final class WarmUp {
     private static final long HANDOVER_MS = 1_000;
 
     private volatile int stepIndex;
+    private volatile BooleanSupplier isKeepingUp = () -> true;
     private long stepStartMs;
+
+    /** Makes the current step begin anew whenever the thread-safe {@code condition} is false. */
+    void setKeepingUpCondition(BooleanSupplier condition) {
+        isKeepingUp = condition;
+    }
 
     /** Returns the percentage of an equal share that this worker can take over from running ones. Thread-safe. */
     int getCapacityPercent() {
@@ -49,7 +55,7 @@ public final class WarmUp {
     void addSample(WorkerSample sample, boolean assigned) {
         long elapsedMs = sample.uptimeMs() - stepStartMs;
         int nextIndex = Math.min(stepIndex + 1, STEP_PERCENTAGES.size() - 1);
-        if (!assigned) {
+        if (!assigned || !isKeepingUp.getAsBoolean()) {
             stepStartMs = sample.uptimeMs();
         } else if (elapsedMs >= (hasCaughtUp(sample, elapsedMs - HANDOVER_MS) ? MIN_STEP_MS : STEP_TIMEOUT_MS)) {
             stepStartMs = sample.uptimeMs();

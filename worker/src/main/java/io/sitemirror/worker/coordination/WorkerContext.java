@@ -8,7 +8,6 @@ import io.sitemirror.worker.status.ProblemRegistry;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntSupplier;
-import java.util.function.Supplier;
 
 /** What the state machines of one worker share. */
 record WorkerContext(
@@ -19,7 +18,7 @@ record WorkerContext(
         Transport transport,
         ProblemRegistry problems,
         IntSupplier capacityPercent,
-        Supplier<CpuUsage> cpuUsage) {
+        ProbeRoute probeRoute) {
     /** Returns the other sites of the current configuration. */
     Set<String> getOtherSites() {
         return new TreeSet<>(config.get().getOtherSites(site));

@@ -18,6 +18,7 @@ import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.IntSupplier;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -88,7 +89,10 @@ final class SimulatedDeployment {
     final class Site {
         final SimulatedGroupCoordinator coordinator = new SimulatedGroupCoordinator(simulation, random);
         final ObservableValue<MirrorConfig> config = new ObservableValue<>(THREE_SITES);
-        final Map<Integer, CpuUsage> cpuUsages = new TreeMap<>();
+
+        /** By worker index, how long a probe waits for the shards' threads. If negative, it cannot start. */
+        IntUnaryOperator probeDelayMs = index -> 0;
+
         private final Map<Integer, Worker> workers = new TreeMap<>();
         private final String name;
         InMemorySiteRegistry registry;
@@ -120,7 +124,13 @@ final class SimulatedDeployment {
                     network.addWorker(name, self.address(), process),
                     new ProblemRegistry(),
                     capacityPercent,
-                    () -> cpuUsages.getOrDefault(index, CpuUsage.NONE));
+                    onDone -> {
+                        int delayMs = probeDelayMs.applyAsInt(index);
+                        if (delayMs >= 0) {
+                            process.schedule(Duration.ofMillis(delayMs), onDone);
+                        }
+                        return delayMs >= 0;
+                    });
             workers.put(
                     index,
                     new Worker(

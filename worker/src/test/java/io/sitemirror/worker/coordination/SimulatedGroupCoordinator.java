@@ -8,6 +8,7 @@ import io.sitemirror.worker.runtime.Scheduler;
 import io.sitemirror.worker.testing.ManualScheduler;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -54,12 +55,12 @@ final class SimulatedGroupCoordinator {
 
     private final Map<String, Member> members = new LinkedHashMap<>();
     private final Set<String> isolatedInstances = new HashSet<>();
+    private final List<String> evictingInstances = new ArrayList<>();
     private final ManualScheduler simulation;
     private final Random random;
     private State state = State.STABLE;
     private int generation;
     private int memberIdCount;
-    private int evictionCount;
     private int stableReplacementCount;
     private boolean removalRejected;
     private boolean available = true;
@@ -76,7 +77,12 @@ final class SimulatedGroupCoordinator {
 
     /** Returns how often a member has asked for the removal of another. */
     int getEvictionCount() {
-        return evictionCount;
+        return evictingInstances.size();
+    }
+
+    /** Returns the instance ID that asked for each of those removals. */
+    List<String> getEvictingInstances() {
+        return evictingInstances;
     }
 
     /** Returns how often a static member was replaced without a rebalance. */
@@ -300,7 +306,9 @@ final class SimulatedGroupCoordinator {
                     removalRejected = false;
                     throw new NotCoordinatorException("moved");
                 }
-                evictionCount += instanceId.equals(ownInstanceId) ? 0 : 1;
+                if (!instanceId.equals(ownInstanceId)) {
+                    evictingInstances.add(ownInstanceId);
+                }
                 removeInstance(instanceId);
                 reply.onSuccess().accept(instanceId);
             });

@@ -108,7 +108,7 @@ class WideStartTest {
                         worker.transport,
                         problems,
                         () -> WarmUp.FULL_CAPACITY_PERCENT,
-                        () -> CpuUsage.NONE),
+                        ProbeRoute.create(List::of)),
                 new InMemorySiteRegistry(worker.site),
                 coordinators
                         .computeIfAbsent(worker.site, site -> new SimulatedGroupCoordinator(scheduler.timers, random))
