@@ -9,12 +9,29 @@
 **Fix of the false success.** A peer's last event names the origin position at which its retained adopted records end. A copy that lacks the record before it reports `longer_copy_at_peer` while the origin is dark,
 and the incident `records_only_at_peer` once the origin cannot send it. That costs an adopted copy one offset lookup per request, and one optional field on the wire.
 
-**Still open: the records are not copied.** These designs were examined, and none was built:
+## Fix of the loss
+
+A survivor marks its adopted copies of a lost origin in its topic list. The new site's leader then creates the topic, but keeps it reserved. It fetches the adopted records page by page over the new service `ADOPTED_RECORDS`,
+appends them in transactions, and stores an adoption with the peer's origin end. To every other component the topic looks like one that MirrorMaker 2 has written with exactly-once support.
 
 | Option | Verdict |
 |---|---|
-| Number the records backwards from the end of the adoption | After a duplicate of MirrorMaker 2 the numbers are too low, and a group that moves there skips records. |
-| Serve them as a former topic with an invented ID | No other site knows that ID, so positions among them would need new rules in both directions, and the new site would offer the records back. |
-| Append them without headers, and store an adoption at the new site | Exact, because all readers of an adoption then apply. It needs a stream in copy offsets, a takeover that accepts a sink's batch without headers, and a catalog entry written for a sink. This is the next step. |
+| Number the records backwards from the end of the adoption | Not built. After a duplicate of MirrorMaker 2 the numbers are too low, and a group that moves there skips records. |
+| Serve them as a former topic with an invented ID | Not built. No other site knows that ID, so positions among them would need new rules in both directions, and the new site would offer the records back. |
+| Let the sink append them without headers | Not built. The takeover, a peer's scan and the gateway all reject a sink's batch without headers, also in release 0.3.0. |
+| **Let the leader append them before the copy is writable** | No reader changes, and neither does the sink. |
 
-**Tests.** `AdoptedSurvivorTest.replacementSiteReportsTheAdoptedRecordsThatItLacks`. `replacementSiteGetsTheAdoptedRecords` is expected to fail.
+| Event | Result |
+|---|---|
+| The leader changes | The topic has one transactional ID, and each transaction commits the peer's next offset for the group `__sitemirror.adoption`. The successor fences, and continues there. An aborted page is a duplicate for `read_uncommitted` consumers. |
+| A former leader finishes late | The last commit stores the local end, so it finds the same prefix. |
+| The peer is unreachable, or has replaced its copy | The copy waits with `adoption_deferred`. Deleting it starts again. |
+| An application or an operator has created the topic | It gets no record: it must be reserved, have the workers' configs, and have a commit in each partition that is not empty. |
+| One peer has the topic without an adoption | No transfer starts, because that peer serves the records with their headers. |
+| The peers run release 0.3.0 | They mark nothing, and the records are reported as before. They ignore the mark of a newer peer. |
+
+**Cost.** A copy gets its later records only after the adopted ones. The leader transfers four topics at once, in pages of 3 MiB with one connection each, inside the link's budget. Its throughput was not measured, and is far below that of the sinks on a long link.
+
+**What remains.** A copy that is writable before its origin is declared lost, or whose running origin has deleted the records, still only reports them. Of several peers, the one whose adoption reaches furthest serves a partition, even if another has retained older records.
+
+**Tests.** `PeerAdoptionIT` and `RelayedTopicsTest.peerMarksAnAdoptedCopyOnceItsOriginIsLost`. `AdoptedSurvivorTest.replacementSiteReportsTheAdoptedRecordsThatItLacks` covers the report, and `replacementSiteGetsTheAdoptedRecords`, which is expected to fail, the remaining case.

@@ -14,8 +14,10 @@ import io.sitemirror.worker.kafka.KafkaClients;
 import io.sitemirror.worker.kafka.log.LogClients;
 import io.sitemirror.worker.link.netty.NettyTransport;
 import io.sitemirror.worker.link.striping.StripedTransport;
+import io.sitemirror.worker.migration.AdoptedRecordService;
 import io.sitemirror.worker.migration.CompatibilityTopics;
 import io.sitemirror.worker.migration.MirrorMakerAdopter;
+import io.sitemirror.worker.migration.PeerRecordAdopter;
 import io.sitemirror.worker.offsetsync.service.OffsetSyncs;
 import io.sitemirror.worker.overview.OverviewService;
 import io.sitemirror.worker.overview.SiteClient;
@@ -141,6 +143,8 @@ final class Worker {
                 catalogStore,
                 new MirrorMakerAdopter(
                         admin, clients, origin -> config.get().migration().getConnector(origin, site)),
+                register(new PeerRecordAdopter(
+                        admin, clients, AdoptedRecordService.createClient(transport, membership))),
                 retention::getLimits,
                 retention::findFormerTopics,
                 (origin, compacted) -> DigestService.findCompactedTopics(transport, membership, origin, compacted),
@@ -307,6 +311,8 @@ final class Worker {
                         shared.catalog(),
                         shared.retention()::describeCopyEnds))
                 .serve(operations);
+        register(new AdoptedRecordService(config, shared.catalog(), shared.clients()))
+                .serve(transport, operations);
         serveHttp(http, status, addresses.advertised(), site, shared, mirror.checkpoints());
     }
 

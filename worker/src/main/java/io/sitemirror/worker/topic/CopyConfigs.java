@@ -15,6 +15,9 @@ public final class CopyConfigs {
     /** Marks, only in a peer's list of its copies, a topic that the origin no longer exports. */
     public static final String DELETED_ANNOTATION = "sitemirror.deleted";
 
+    /** Marks, only in a peer's list of its copies, a topic of a lost origin whose copy has adopted records. */
+    public static final String ADOPTED_ANNOTATION = "sitemirror.adopted";
+
     /** See {@link OriginTopic#hasCleanElections}. */
     public static final String CLEAN_ELECTIONS_ANNOTATION = "sitemirror.clean-elections";
 
@@ -23,6 +26,7 @@ public final class CopyConfigs {
             FlowTargets.CONFIG_NAME,
             FormerTopics.CONFIG_NAME,
             DELETED_ANNOTATION,
+            ADOPTED_ANNOTATION,
             CLEAN_ELECTIONS_ANNOTATION);
 
     private static final int MAX_VALUE_LENGTH = 100;
@@ -103,11 +107,14 @@ public final class CopyConfigs {
 
     /** Returns {@code configs} without the annotations that describe a peer's copy instead of its origin. */
     public static Map<String, String> removePeerAnnotations(Map<String, String> configs) {
-        if (!configs.containsKey(DELETED_ANNOTATION) && !configs.containsKey(FormerTopics.CONFIG_NAME)) {
+        if (!configs.containsKey(DELETED_ANNOTATION)
+                && !configs.containsKey(ADOPTED_ANNOTATION)
+                && !configs.containsKey(FormerTopics.CONFIG_NAME)) {
             return configs;
         }
         Map<String, String> result = new HashMap<>(configs);
         result.remove(DELETED_ANNOTATION);
+        result.remove(ADOPTED_ANNOTATION);
         result.remove(FormerTopics.CONFIG_NAME);
         return intern(Map.copyOf(result));
     }

@@ -106,6 +106,7 @@ class AdoptedSurvivorTest {
         assertThat(sites.harbor.getProblemKinds()).isSubsetOf("origin_worker_unreachable");
     }
 
+    /** The copy is writable before its origin is declared lost. {@code PeerAdoptionIT} has the runbook's order. */
     @Test
     void replacementSiteGetsTheAdoptedRecords() {
         Site south = replaceNorth(true);

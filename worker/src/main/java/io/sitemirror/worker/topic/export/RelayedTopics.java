@@ -40,8 +40,14 @@ public final class RelayedTopics {
      *
      * @param unrestricted whether the peer has admitted the copy although every client of its cluster may read it
      * @param deleted whether the peer has seen the origin stop exporting the topic
+     * @param adopted whether the origin is lost, and the peer's copy has had adopted records
      */
-    public record RelayedTopic(OriginTopic origin, String peer, boolean unrestricted, boolean deleted) {
+    public record RelayedTopic(
+            OriginTopic origin, String peer, boolean unrestricted, boolean deleted, boolean adopted) {
+        public RelayedTopic(OriginTopic origin, String peer, boolean unrestricted, boolean deleted) {
+            this(origin, peer, unrestricted, deleted, false);
+        }
+
         public RelayedTopic(OriginTopic origin, String peer, boolean unrestricted) {
             this(origin, peer, unrestricted, false);
         }
@@ -86,8 +92,10 @@ public final class RelayedTopics {
                 if (!copy.aclsMissing()
                         && !origin.site().equals(target)
                         && TopicNames.isServedTo(current, target, origin)) {
-                    boolean deleted = !copy.exported() && !current.lostSites().contains(origin.site());
-                    topics.put(copy.name(), renameToCopy(deleted ? markDeleted(origin) : origin));
+                    topics.put(
+                            copy.name(),
+                            renameToCopy(
+                                    annotateOrigin(copy, current.lostSites().contains(origin.site()))));
                 }
             }
             List<OriginTopic> uncopiedTopics = origins.getExports().values().stream()
@@ -113,7 +121,11 @@ public final class RelayedTopics {
                         OriginTopic origin = renameToOrigin(originSite, copy);
                         if (origin != null) {
                             topics.add(new RelayedTopic(
-                                    origin, peer, copies.aclPolicy() == AclPolicy.NO_AUTHORIZER, isDeleted(copy)));
+                                    origin,
+                                    peer,
+                                    copies.aclPolicy() == AclPolicy.NO_AUTHORIZER,
+                                    isDeleted(copy),
+                                    copy.configs().containsKey(CopyConfigs.ADOPTED_ANNOTATION)));
                         }
                     }
                 }));
@@ -174,8 +186,13 @@ public final class RelayedTopics {
         return result;
     }
 
-    private static OriginTopic markDeleted(OriginTopic topic) {
-        return topic.withConfigs(CopyConfigs.addAnnotation(topic.configs(), CopyConfigs.DELETED_ANNOTATION, "true"));
+    private static OriginTopic annotateOrigin(RemoteTopic copy, boolean originLost) {
+        OriginTopic origin = copy.origin();
+        if (originLost ? copy.adoptedPrefixes().isEmpty() : copy.exported()) {
+            return origin;
+        }
+        String name = originLost ? CopyConfigs.ADOPTED_ANNOTATION : CopyConfigs.DELETED_ANNOTATION;
+        return origin.withConfigs(CopyConfigs.addAnnotation(origin.configs(), name, "true"));
     }
 
     private static boolean isDeleted(OriginTopic copy) {

@@ -62,11 +62,13 @@ final class CopyReconciler {
     private final ReconcilerContext context;
     private final CopyConfigurator configurator;
     private final AdoptionStep adoption;
+    private final PeerAdoptionStep peerAdoption;
     private final CopyHistoryTracker histories = new CopyHistoryTracker(this::isAcceptedBy);
 
-    CopyReconciler(ReconcilerContext context, CopyAdopter adopter, CompactionPauses pauses) {
+    CopyReconciler(ReconcilerContext context, CopyAdopter adopter, PeerAdopter peerAdopter, CompactionPauses pauses) {
         this.context = context;
         adoption = new AdoptionStep(context, adopter);
+        peerAdoption = new PeerAdoptionStep(context, peerAdopter);
         configurator = new CopyConfigurator(context, pauses);
     }
 
@@ -96,7 +98,13 @@ final class CopyReconciler {
                         || !relayed.deleted())
                 .forEach(relayed -> addRelayedTopic(relayed, expectedCopies));
         Set<String> unprotectedNames = findUnprotectedCopies(expectedCopies, relayedTopics, findRefusal);
-        Set<String> deferredNames = new HashSet<>(adoptCopies(expectedCopies));
+        Map<String, OriginTopic> unwritableCopies = findUnwritableCopies(expectedCopies);
+        Map<String, OriginTopic> lostCopies = new HashMap<>(unwritableCopies);
+        lostCopies.entrySet().removeIf(entry -> !isLost(entry.getValue()) || unprotectedNames.contains(entry.getKey()));
+        PeerAdoptionStep.Result transfers = peerAdoption.adoptCopies(lostCopies, relayedTopics);
+        unwritableCopies.keySet().removeAll(transfers.deferredNames());
+        Set<String> deferredNames = new HashSet<>(adoptCopies(unwritableCopies));
+        deferredNames.addAll(transfers.deferredNames());
         deferredNames.addAll(unprotectedNames);
         CatalogState state = context.store().getState();
         refusalNanos.values().removeIf(nanos -> System.nanoTime() - nanos > REINSPECTION_INTERVAL_NANOS);
@@ -118,6 +126,9 @@ final class CopyReconciler {
                     : null;
             if (stored == null && deferredNames.contains(name)) {
                 entries.add(Copy.createReservation(expected.origin(), expected.exported()));
+                if (transfers.missingNames().contains(name) && !isRecentlyDeleted(state, name)) {
+                    missingCopies.put(name, expected.origin());
+                }
             } else if (stored != null) {
                 if (!expected.exported()) {
                     logUnlimitedOrphan(stored);
@@ -144,7 +155,7 @@ final class CopyReconciler {
         entries.add(histories.recordFilter(state, context.config().get(), System.currentTimeMillis()));
         histories.recordConfig(context.config().get(), context.nanoClock().getAsLong());
         storeEntries(entries);
-        createInBatches(missingCopies);
+        createInBatches(missingCopies, transfers.missingNames());
     }
 
     /**
@@ -191,18 +202,23 @@ final class CopyReconciler {
         return names;
     }
 
-    /** Returns the names of the copies that must wait for another replicator. */
-    private Set<String> adoptCopies(Map<String, ExpectedCopy> expectedCopies) {
-        if (!context.config().get().migration().adoptTopics()) {
-            return Set.of();
-        }
+    /** Returns the origins of the exported copies that are not writable yet, by the copy's name. */
+    private Map<String, OriginTopic> findUnwritableCopies(Map<String, ExpectedCopy> expectedCopies) {
         CatalogState state = context.store().getState();
-        return adoption.adoptCopies(
-                state,
-                expectedCopies.entrySet().stream()
-                        .filter(entry -> entry.getValue().exported() && findWritableCopy(state, entry.getKey()) == null)
-                        .map(entry -> entry.getValue().origin())
-                        .toList());
+        Map<String, OriginTopic> origins = new HashMap<>();
+        expectedCopies.forEach((name, expected) -> {
+            if (expected.exported() && findWritableCopy(state, name) == null) {
+                origins.put(name, expected.origin());
+            }
+        });
+        return origins;
+    }
+
+    /** Returns the names of the copies that must wait for another replicator. */
+    private Set<String> adoptCopies(Map<String, OriginTopic> unwritableCopies) {
+        return context.config().get().migration().adoptTopics()
+                ? adoption.adoptCopies(context.store().getState(), List.copyOf(unwritableCopies.values()))
+                : Set.of();
     }
 
     private Map<String, ExpectedCopy> getExpectedCopies(CatalogState state, Map<String, SiteExports> exports) {
@@ -401,23 +417,24 @@ final class CopyReconciler {
         return new Copy(copy.topic().withHistory(copy.topic().history().withCompactionPaused(paused)));
     }
 
-    private void createInBatches(Map<String, OriginTopic> origins) {
+    private void createInBatches(Map<String, OriginTopic> origins, Set<String> reservedNames) {
         Map<String, OriginTopic> batch = new TreeMap<>();
         int batchRecordCount = 0;
         for (Map.Entry<String, OriginTopic> entry : origins.entrySet()) {
             int recordCount = entry.getValue().partitionCount() + CONFIG_RECORDS_PER_TOPIC;
             if (batchRecordCount + recordCount > MAX_RECORDS_PER_CREATION) {
-                createCopies(batch);
+                createCopies(batch, reservedNames);
                 batch.clear();
                 batchRecordCount = 0;
             }
             batch.put(entry.getKey(), entry.getValue());
             batchRecordCount += recordCount;
         }
-        createCopies(batch);
+        createCopies(batch, reservedNames);
     }
 
-    private void createCopies(Map<String, OriginTopic> origins) {
+    /** The copies in {@code reservedNames} do not become writable yet. */
+    private void createCopies(Map<String, OriginTopic> origins, Set<String> reservedNames) {
         if (origins.isEmpty()) {
             return;
         }
@@ -426,11 +443,13 @@ final class CopyReconciler {
             OriginTopic origin = Objects.requireNonNull(origins.get(name));
             LOG.info("Created topic {} with {} partitions", name, origin.partitionCount());
             entries.add(new Local(name, copy.topicId(), origin.partitionCount(), Map.of()));
-            entries.add(
-                    new Copy(Copy.create(origin, copy.topicId(), origin.partitionCount(), copy.maxMessageBytes(), true)
-                            .topic()
-                            .withHistory(new CopyHistory(false, 0, System.currentTimeMillis())
-                                    .withCompactionPaused(copy.retention().ignoresOriginsCompaction()))));
+            if (!reservedNames.contains(name)) {
+                entries.add(new Copy(
+                        Copy.create(origin, copy.topicId(), origin.partitionCount(), copy.maxMessageBytes(), true)
+                                .topic()
+                                .withHistory(new CopyHistory(false, 0, System.currentTimeMillis())
+                                        .withCompactionPaused(copy.retention().ignoresOriginsCompaction()))));
+            }
             if (!copy.retention().getKeptLimits().isEmpty()) {
                 entries.add(new CatalogEntry.KeptLimits(
                         name, copy.topicId(), copy.retention().getKeptLimits()));

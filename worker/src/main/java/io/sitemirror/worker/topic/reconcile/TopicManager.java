@@ -103,6 +103,7 @@ public final class TopicManager implements AutoCloseable {
             Transport transport,
             Membership membership,
             CopyAdopter adopter,
+            PeerAdopter peerAdopter,
             Function<RemoteTopic, FormerTopics> findFormerTopics,
             CompactionPauses.PolicyLookup policyLookup) {
         this.findFormerTopics = findFormerTopics;
@@ -117,7 +118,7 @@ public final class TopicManager implements AutoCloseable {
         discovery = new TopicDiscovery(context);
         hiddenTopics = new HiddenTopicMonitor(context, admin);
         compactionPauses = new CompactionPauses(context.nanoClock(), policyLookup);
-        copyReconciler = new CopyReconciler(context, adopter, compactionPauses);
+        copyReconciler = new CopyReconciler(context, adopter, peerAdopter, compactionPauses);
         ClusterSettingsCache settings = new ClusterSettingsCache(admin, context.nanoClock());
         aclReconciler = new AclReconciler(context, admin, settings);
         admission = new CopyAdmission(context, settings, aclReconciler::findWorkerPrincipal);
@@ -134,6 +135,7 @@ public final class TopicManager implements AutoCloseable {
             Membership membership,
             CatalogStore store,
             CopyAdopter adopter,
+            PeerAdopter peerAdopter,
             BiFunction<Uuid, OriginTopic, CopyLimits> copyLimits,
             Function<RemoteTopic, FormerTopics> findFormerTopics,
             CompactionPauses.PolicyLookup policyLookup,
@@ -153,6 +155,7 @@ public final class TopicManager implements AutoCloseable {
                 transport,
                 membership,
                 adopter,
+                peerAdopter,
                 findFormerTopics,
                 policyLookup);
         manager.observers.add(store.getCatalog().subscribe(manager.eventLoop, catalog -> manager.publishExports()));
@@ -301,13 +304,17 @@ public final class TopicManager implements AutoCloseable {
                     .filter(subscriptions::hasCurrentExports)
                     .filter(membership::isSiteReachable)
                     .collect(Collectors.toSet()));
-            relayedTopics.listAwaitedPeers().stream()
+            List<String> awaitedPeers = relayedTopics.listAwaitedPeers().stream()
                     .filter(membership::isSiteReachable)
-                    .forEach(peer -> copyReconciler.reportMissingCopies(
-                            peer, "has not listed its copies of the lost sites yet."));
+                    .toList();
+            awaitedPeers.forEach(peer ->
+                    copyReconciler.reportMissingCopies(peer, "has not listed its copies of the lost sites yet."));
             copyReconciler.reconcileCopies(
                     exports,
-                    relayedTopics.listTopics(),
+                    // An awaited peer may have adopted more records, or have them with origin headers.
+                    relayedTopics.listTopics().stream()
+                            .filter(relayed -> awaitedPeers.isEmpty() || !relayed.adopted())
+                            .toList(),
                     relayedTopics.getFormerTopics(),
                     admission.createRefusalLookup(exports, aclResult));
             refreshFormerTopics();

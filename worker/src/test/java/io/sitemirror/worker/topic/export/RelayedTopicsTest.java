@@ -2,6 +2,7 @@ package io.sitemirror.worker.topic.export;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.config.HostPort;
 import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.coordination.WorkerInfo;
@@ -10,6 +11,7 @@ import io.sitemirror.worker.testing.ManualScheduler;
 import io.sitemirror.worker.testing.SimulatedNetwork;
 import io.sitemirror.worker.testing.TestConfigs;
 import io.sitemirror.worker.topic.AclPolicy;
+import io.sitemirror.worker.topic.AdoptedPrefix;
 import io.sitemirror.worker.topic.FormerTopics;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
@@ -25,11 +27,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Site {@code harbor} learns about the copy of {@code north} at {@code east}. */
 class RelayedTopicsTest {
-    private static final MirrorConfig CONFIG = TestConfigs.createThreeSites("");
     private static final String COPY_NAME = "north.orders";
     private static final OriginTopic ORIGIN =
             new OriginTopic("north", "orders", new Uuid(1, 1), 2, Map.of("cleanup.policy", "compact"));
 
+    private MirrorConfig config = TestConfigs.createThreeSites("");
+    private Map<Integer, AdoptedPrefix> adoptedPrefixes = Map.of();
     private final ManualScheduler scheduler = new ManualScheduler();
     private final SimulatedNetwork network = new SimulatedNetwork(scheduler);
     private final Map<String, WorkerInfo> leaders = new HashMap<>();
@@ -61,6 +64,26 @@ class RelayedTopicsTest {
         assertThat(harbor.getFormerTopics()).isEqualTo(Map.of(COPY_NAME, new FormerTopics(2, Map.of())));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void peerMarksAnAdoptedCopyOnceItsOriginIsLost(boolean originLost) {
+        if (originLost) {
+            config = TestConfigs.parse("""
+                    sites:
+                      east: {bootstrap.servers: "127.0.0.1:2", workers: "127.0.0.1:12"}
+                      harbor: {bootstrap.servers: "127.0.0.1:3", workers: "127.0.0.1:13"}
+                    lost-sites: [north]
+                    tls: {enabled: false}
+                    """, "harbor");
+        }
+        adoptedPrefixes = Map.of(0, new AdoptedPrefix(5, new OriginPosition(ORIGIN.topicId(), -1, 5)));
+
+        publishCopy(!originLost, FormerTopics.NONE);
+
+        assertThat(harbor.listTopics())
+                .containsExactly(new RelayedTopics.RelayedTopic(ORIGIN, "east", true, false, originLost));
+    }
+
     private RelayedTopics startLeader(String site) {
         WorkerInfo leader = new WorkerInfo(new HostPort("127.0.0.1", 11 + leaders.size()), 1);
         Transport transport = network.addWorker(site, leader.address());
@@ -68,14 +91,15 @@ class RelayedTopicsTest {
         subscriptions.put(site, new ExportSubscriptions(transport, scheduler, () -> {}));
         new ExportPublisher(transport, scheduler)
                 .publishExports(target -> SiteExports.createTopicList(Map.of(), List.of(), AclPolicy.NO_AUTHORIZER));
-        return new RelayedTopics(site, () -> CONFIG, transport, scheduler, subscriptions.get(site), () -> {});
+        return new RelayedTopics(site, () -> config, transport, scheduler, subscriptions.get(site), () -> {});
     }
 
     private void publishCopy(boolean exported, FormerTopics former) {
         Map<String, WorkerInfo> otherLeaders = new HashMap<>(leaders);
         otherLeaders.remove("harbor");
         subscriptions.get("harbor").setLeaders(otherLeaders);
-        RemoteTopic copy = new RemoteTopic(ORIGIN, COPY_NAME, new Uuid(2, 2), 8, 0, exported);
+        RemoteTopic copy =
+                new RemoteTopic(ORIGIN, COPY_NAME, new Uuid(2, 2), 8, 0, exported).withAdoptedPrefixes(adoptedPrefixes);
         east.publishCopies(
                 new TopicCatalog(true, Map.of(), Map.of(COPY_NAME, copy), Map.of()),
                 Map.of(COPY_NAME, former),

@@ -101,6 +101,7 @@ final class ReconcilerFixture implements AutoCloseable {
                     .map(OriginTopic::topicId)
                     .collect(Collectors.toSet())));
     private CopyReconciler copyReconciler = createCopyReconciler();
+    PeerAdopter peerAdopter = candidate -> new PeerAdopter.Unneeded();
     Set<String> unlistedTopics = Set.of();
     Set<AclBinding> exportedAcls = Set.of();
 
@@ -257,7 +258,11 @@ final class ReconcilerFixture implements AutoCloseable {
     }
 
     private CopyReconciler createCopyReconciler() {
-        return new CopyReconciler(context, (site, candidates) -> Map.of(), compactionPauses);
+        return new CopyReconciler(
+                context,
+                (site, candidates) -> Map.of(),
+                candidate -> peerAdopter.advanceTransfer(candidate),
+                compactionPauses);
     }
 
     private void sendRecord(ProducerRecord<String, String> record) {

@@ -1,0 +1,232 @@
+package io.sitemirror.worker.topic.reconcile;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sitemirror.client.OriginPosition;
+import io.sitemirror.worker.kafka.fetch.BrokerRangeReader;
+import io.sitemirror.worker.kafka.fetch.LogRecord;
+import io.sitemirror.worker.kafka.fetch.RangeReader;
+import io.sitemirror.worker.migration.AdoptedRecordService;
+import io.sitemirror.worker.migration.PeerRecordAdopter;
+import io.sitemirror.worker.proto.AdoptedRecordsRequest;
+import io.sitemirror.worker.runtime.ObservableValue;
+import io.sitemirror.worker.status.Problem;
+import io.sitemirror.worker.topic.AdoptedPrefix;
+import io.sitemirror.worker.topic.OriginTopic;
+import io.sitemirror.worker.topic.RemoteTopic;
+import io.sitemirror.worker.topic.TopicCatalog;
+import io.sitemirror.worker.topic.admin.TopicAdmin;
+import io.sitemirror.worker.topic.export.RelayedTopics.RelayedTopic;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Predicate;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+
+/** Harbor replaces the lost North. One broker has both its copies and East's, whose names start with {@code peer-}. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class PeerAdoptionIT {
+    private static final OriginPosition ORIGIN_END =
+            new OriginPosition(new Uuid(1, 1), OriginPosition.UNKNOWN_EPOCH, 700);
+    private static final Map<String, String> CONFIGS =
+            Map.of("max.message.bytes", "10000000", "retention.ms", "-1", "message.timestamp.type", "CreateTime");
+
+    private final ReconcilerFixture harbor = new ReconcilerFixture();
+    private final ObservableValue<TopicCatalog> eastCatalog = new ObservableValue<>(TopicCatalog.NOT_LOADED);
+    private final AdoptedRecordService east = new AdoptedRecordService(harbor.config, eastCatalog, harbor.clients);
+    private final Random random = new Random(1);
+    private volatile Predicate<AdoptedRecordsRequest> isFailing;
+    private PeerRecordAdopter adopter;
+
+    @BeforeEach
+    void declareNorthLost() {
+        harbor.config.set(ReconcilerFixture.createConfigWithLostNorth(""));
+        isFailing = request -> false;
+        startLeader();
+    }
+
+    @AfterEach
+    void stopLeader() {
+        harbor.relayedTopics.clear();
+        adopter.close();
+    }
+
+    @AfterAll
+    void stopBroker() throws Exception {
+        east.close();
+        harbor.close();
+    }
+
+    @Test
+    void copyBecomesWritableAfterAllAdoptedRecordsAlthoughItsLeaderChanges() {
+        offerCopy("orders", 10, 2_000_000, 2_000_000, 5_000_000, 10);
+        List<List<Object>> expected = readRecords("peer-orders");
+        appendRecords("peer-orders", 10);
+        isFailing = request -> request.getOffset() >= 3;
+        harbor.runCyclesUntil(() -> assertThat(harbor.findProblems("north.orders"))
+                .map(Problem::cause)
+                .anyMatch(cause -> cause.contains("link is cut")));
+        assertThat(harbor.getCatalog().remoteTopics()).doesNotContainKey("north.orders");
+        assertThat(readRecords("north.orders")).isEqualTo(expected.subList(0, 3));
+
+        adopter.close();
+        harbor.replaceLeader();
+        isFailing = request -> false;
+        startLeader();
+        RemoteTopic copy = waitForCopy("north.orders");
+
+        assertThat(readRecords("north.orders")).isEqualTo(expected);
+        assertThat(copy.adoptedPrefixes())
+                .isEqualTo(Map.of(1, new AdoptedPrefix(getEndOffset("north.orders"), ORIGIN_END, 9)));
+        harbor.runCyclesUntil(
+                () -> assertThat(harbor.findProblems("north.orders")).isEmpty());
+    }
+
+    @Test
+    void copyIsCreatedAsUsualIfThePeerHasDeletedItsAdoptedRecords() {
+        offerCopy("expired", 10);
+        TopicAdmin.getResult(harbor.admin
+                .deleteRecords(Map.of(new TopicPartition("peer-expired", 1), RecordsToDelete.beforeOffset(2)))
+                .all());
+
+        RemoteTopic copy = waitForCopy("north.expired");
+
+        assertThat(copy.adoptedPrefixes()).isEmpty();
+        assertThat(copy.history().createdMs()).isPositive();
+    }
+
+    @Test
+    void copyTakesNoAdoptionWhileAPeerHasTheRecordsWithOriginHeaders() {
+        OriginTopic origin = offerCopy("mixed", 10);
+        harbor.relayedTopics.add(new RelayedTopic(origin, "south", true));
+
+        assertThat(waitForCopy("north.mixed").adoptedPrefixes()).isEmpty();
+    }
+
+    @Test
+    void topicOfAnApplicationGetsNoRecord() {
+        harbor.createTopic("north.taken", 2);
+        harbor.setConfigs("north.taken", CONFIGS);
+        appendRecords("north.taken", 10);
+        offerCopy("taken", 10);
+
+        harbor.runCyclesUntil(() -> assertThat(harbor.findProblems("north.taken"))
+                .map(Problem::kind)
+                .contains("topic_name_collision"));
+
+        assertThat(getEndOffset("north.taken")).isEqualTo(1);
+    }
+
+    @Test
+    void peerServesNeitherTheOriginNorASiteOutsideTheFlows() {
+        offerCopy("private", 10);
+        AdoptedRecordsRequest request = AdoptedRecordsRequest.newBuilder()
+                .setVersion(1)
+                .setCopyName("north.private")
+                .setPartition(1)
+                .build();
+        assertThat(east.answerRequest("harbor", request).getHasRecords()).isTrue();
+
+        assertThat(east.answerRequest("north", request).getError()).contains("does not offer");
+        harbor.config.set(ReconcilerFixture.createConfigWithLostNorth("topics: {exclude: [private]}"));
+        assertThat(east.answerRequest("harbor", request).getError()).contains("does not offer");
+    }
+
+    private void startLeader() {
+        adopter = new PeerRecordAdopter(harbor.admin, harbor.clients, (peer, request) -> {
+            if (isFailing.test(request)) {
+                throw new IOException("The link is cut");
+            }
+            return east.answerRequest("harbor", request);
+        });
+        harbor.peerAdopter = adopter;
+    }
+
+    /** East has adopted a tombstone and values of {@code valueSizes} bytes in the second of two partitions. */
+    private OriginTopic offerCopy(String name, int... valueSizes) {
+        String peerName = "peer-" + name;
+        Uuid topicId = harbor.createTopic(peerName, 2);
+        harbor.setConfigs(peerName, CONFIGS);
+        appendRecords(peerName, -1);
+        appendRecords(peerName, valueSizes);
+        OriginTopic origin = new OriginTopic("north", name, ORIGIN_END.topicId(), 2, CONFIGS);
+        RemoteTopic copy = new RemoteTopic(origin, peerName, topicId, 2, 10_000_000, false)
+                .withAdoptedPrefixes(Map.of(1, new AdoptedPrefix(1 + valueSizes.length, ORIGIN_END, 9)));
+        eastCatalog.set(new TopicCatalog(true, Map.of(), Map.of("north." + name, copy), Map.of()));
+        harbor.relayedTopics.add(new RelayedTopic(origin, "east", true, false, true));
+        return origin;
+    }
+
+    private void appendRecords(String topic, int... valueSizes) {
+        Map<String, Object> properties = new HashMap<>(harbor.kafka.getClientProperties());
+        properties.put("max.request.size", 10_000_000);
+        try (KafkaProducer<byte[], byte[]> producer =
+                new KafkaProducer<>(properties, new ByteArraySerializer(), new ByteArraySerializer())) {
+            for (int size : valueSizes) {
+                ProducerRecord<byte[], byte[]> record = new ProducerRecord<>(
+                        topic,
+                        1,
+                        System.currentTimeMillis() - 10_000,
+                        size == 10 ? null : createBytes(4),
+                        size < 0 ? null : createBytes(size));
+                record.headers().add("trace", size < 0 ? null : createBytes(2));
+                TopicAdmin.getResult(producer.send(record));
+            }
+        }
+    }
+
+    private byte[] createBytes(int size) {
+        byte[] bytes = new byte[size];
+        random.nextBytes(bytes);
+        return bytes;
+    }
+
+    private RemoteTopic waitForCopy(String name) {
+        harbor.runCyclesUntil(
+                () -> assertThat(harbor.getCatalog().remoteTopics()).containsKey(name));
+        return harbor.getCatalog().remoteTopics().get(name);
+    }
+
+    private long getEndOffset(String topic) {
+        TopicPartition partition = new TopicPartition(topic, 1);
+        try (RangeReader reader = new BrokerRangeReader(harbor.clients, IsolationLevel.READ_UNCOMMITTED)) {
+            return reader.getLogRanges(List.of(partition)).get(partition).endOffset();
+        }
+    }
+
+    /** Includes aborted records, which would be duplicates. */
+    private List<List<Object>> readRecords(String topic) {
+        List<List<Object>> records = new ArrayList<>();
+        try (RangeReader reader = new BrokerRangeReader(harbor.clients, IsolationLevel.READ_UNCOMMITTED)) {
+            reader.readRanges(
+                    reader.getLogRanges(List.of(new TopicPartition(topic, 1))),
+                    (partition, record) -> records.add(describeRecord(record)));
+        }
+        return records;
+    }
+
+    private static List<Object> describeRecord(LogRecord record) {
+        return Arrays.asList(
+                record.timestamp(), hashBytes(record.key()), hashBytes(record.value()), List.of(record.headers()));
+    }
+
+    private static String hashBytes(ByteBuffer bytes) {
+        return bytes == null ? "null" : bytes.remaining() + ":" + bytes.hashCode();
+    }
+}
