@@ -30,7 +30,7 @@ appends them in transactions, and stores an adoption with the peer's origin end.
 | One peer has the topic without an adoption | No transfer starts, because that peer serves the records with their headers. |
 | The peers run release 0.3.0 | They mark nothing, and the records are reported as before. They ignore the mark of a newer peer. |
 
-**Cost.** A copy gets its later records only after the adopted ones. The leader transfers four topics at once, in pages of 3 MiB with one connection each, inside the link's budget. Its throughput was not measured, and is far below that of the sinks on a long link.
+**Cost.** A copy gets its later records only after the adopted ones. The leader transfers four topics at once, in pages of 3 MiB with one connection each, inside the link's budget. In one run with all sites on three cores, 45 MB of one topic took 12 s after a kill of the leader. A long link was not measured.
 
 **What remains.** A copy that is writable before its origin is declared lost, or whose running origin has deleted the records, still only reports them. Of several peers, the one whose adoption reaches furthest serves a partition, even if another has retained older records.
 
