@@ -13,7 +13,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -115,10 +117,13 @@ class CommitIsolationTest extends CommitScenario {
         east.cluster.setReplicationDelay(Duration.ofSeconds(1));
         IntStream.range(101, 200).forEach(position -> commitAndWait(north, position));
         List<String> markerIds = recordMarkerIds(east);
+        String claim = fetchClaim(east);
 
         IntStream.range(200, 231).forEach(position -> commitAndWait(north, position));
 
-        assertThat(markerIds).hasSizeGreaterThan(5).containsOnly(markerIds.get(0));
+        // Three IDs take turns, and a replacement would write a claim.
+        assertThat(markerIds).hasSizeGreaterThan(5).containsOnlyElementsOf(markerIds.subList(0, 3));
+        assertThat(fetchClaim(east)).isEqualTo(claim);
         assertThat(east.fetchPosition(GROUP, ORIGIN)).isGreaterThan(224);
     }
 
@@ -147,16 +152,82 @@ class CommitIsolationTest extends CommitScenario {
         IntStream.range(101, 110).forEach(position -> commitAndWait(north, position));
         brokers.setWriteDelay(leaderId, Duration.ZERO);
         mesh.advanceSeconds(10);
-        List<String> markerIds = recordMarkerIds(east);
+        AtomicInteger translationCount = new AtomicInteger();
 
         // The commit is fast, and only the marker is slow.
-        east.coordinator.beforeTranslation =
-                () -> mesh.simulation.execute(() -> brokers.setWriteDelay(leaderId, Duration.ofSeconds(4)));
+        east.coordinator.beforeTranslation = () -> {
+            translationCount.incrementAndGet();
+            mesh.simulation.execute(() -> brokers.setWriteDelay(leaderId, Duration.ofSeconds(4)));
+        };
         north.commitPosition(GROUP, ORIGIN, 120);
         mesh.advanceSeconds(60);
 
         assertThat(east.fetchPosition(GROUP, ORIGIN)).isEqualTo(120);
-        assertThat(markerIds).hasSize(1);
+        assertThat(translationCount).hasValue(1);
+    }
+
+    /** A coordinator's markers for one broker queue behind any that waits for a slow follower, so no ID avoids them. */
+    @Test
+    void slowMarkersOfEveryIdCauseNoRepeatedTranslations() {
+        east.cluster.getBrokers().setBrokerCount(9);
+        Random random = new Random(1);
+        east.cluster
+                .getCoordinator()
+                .setMarkerDelay((transactionalId, partition) -> Duration.ofMillis(random.nextInt(1_800)));
+        IntStream.range(101, 111).forEach(position -> commitAndWait(north, position));
+        mesh.advanceSeconds(4);
+        String claim = fetchClaim(east);
+        AtomicInteger translationCount = new AtomicInteger();
+        east.coordinator.beforeTranslation = translationCount::incrementAndGet;
+
+        for (int position = 111; position < 141; position++) {
+            commitAndWait(north, position);
+            mesh.advanceSeconds(1);
+            assertThat(east.fetchPosition(GROUP, ORIGIN)).isEqualTo(position);
+        }
+
+        assertThat(translationCount).hasValue(30);
+        assertThat(fetchClaim(east)).isEqualTo(claim);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void transactionOnStandbyBlocksNoGroupAndIsAbortedIfUnused(boolean workersRestart) {
+        ShardId shard = getShard(east);
+        east.cluster.setReplicationDelay(Duration.ofMillis(500));
+        IntStream.range(101, 110).forEach(position -> commitAndWait(north, position));
+        mesh.advanceSeconds(1);
+        assertThat(east.fetchPosition(GROUP, ORIGIN)).isEqualTo(109);
+        assertThat(east.coordinator.isStable(shard.findStandbyGroup())).isFalse();
+        assertThat(east.coordinator.isStable(GROUP)).isTrue();
+
+        east.cluster.setReplicationDelay(Duration.ZERO);
+        if (workersRestart) {
+            restartWorkers(east);
+        } else {
+            mesh.advanceSeconds(7);
+        }
+
+        assertThat(east.coordinator.isStable(shard.findStandbyGroup())).isTrue();
+        commitAndWait(north, 110);
+        assertPositions(110, 110, 110);
+    }
+
+    @Test
+    void transactionFromStandbyYieldsToAnEarlierLocalCommit() {
+        east.cluster.setReplicationDelay(Duration.ofMillis(500));
+        IntStream.range(101, 110).forEach(position -> commitAndWait(north, position));
+        mesh.advanceSeconds(1);
+        assertThat(east.coordinator.isStable(getShard(east).findStandbyGroup())).isFalse();
+        List<Long> translatedOffsets = new ArrayList<>();
+        east.coordinator.listener = (commit, recordOffset, replacesOffset) -> translatedOffsets.add(commit.offset());
+        east.coordinator.beforeTranslation = () -> east.commitPosition(GROUP, ORIGIN, 500);
+
+        north.commitPosition(GROUP, ORIGIN, 110);
+        mesh.advanceSeconds(20);
+
+        assertThat(translatedOffsets).isEmpty();
+        assertPositions(500, 500, 500);
     }
 
     @Test
@@ -188,13 +259,13 @@ class CommitIsolationTest extends CommitScenario {
     }
 
     @Test
-    void transactionOfDeadWorkersExpiresWithinTwoSeconds() {
+    void transactionOfDeadWorkersExpiresWithinSevenSeconds() {
         east.coordinator.beforeTranslation = east::killWorkers;
         north.commitPosition(GROUP, ORIGIN, 110);
         mesh.advanceSeconds(1);
         assertThat(east.coordinator.isStable(GROUP)).isFalse();
 
-        mesh.simulation.advanceTime(Duration.ofMillis(1_500));
+        mesh.simulation.advanceTime(Duration.ofSeconds(6));
 
         assertThat(east.coordinator.isStable(GROUP)).isTrue();
     }
@@ -287,6 +358,21 @@ class CommitIsolationTest extends CommitScenario {
                 .as("states of two start gates that share a query")
                 .map(FailoverReport.Group::state)
                 .containsExactly(FailoverReport.State.CHECKPOINT_PENDING, FailoverReport.State.READY);
+    }
+
+    private static ShardId getShard(SimulatedSite site) {
+        return getRunningShards(site).stream()
+                .map(PositionShard::getId)
+                .filter(shard -> shard.containsGroup(GROUP))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static String fetchClaim(SimulatedSite site) {
+        ShardId shard = getShard(site);
+        return site.coordinator
+                .fetchOffset(shard.findControlGroup(), shard.getOffsetsPartition())
+                .metadata();
     }
 
     private static List<String> recordMarkerIds(SimulatedSite site) {

@@ -375,7 +375,9 @@ final class SimulatedGroupCoordinator {
         if (rejections.size() == commits.size()) {
             return rejections;
         }
-        beforeTranslation.run();
+        if (!isStandbyGroup(group)) {
+            beforeTranslation.run();
+        }
         getWritableLog(group)
                 .appendTransactionalRecords(
                         producer,
@@ -385,6 +387,10 @@ final class SimulatedGroupCoordinator {
                                         createCommit(group, entry.getKey(), translationFilter.apply(entry.getValue())))
                                 .toList());
         return rejections;
+    }
+
+    private static boolean isStandbyGroup(String group) {
+        return group.startsWith(ShardId.STANDBY_PREFIX);
     }
 
     LogRecord createCommit(String group, TopicPartition partition, @Nullable OffsetAndMetadata offset) {
@@ -398,7 +404,7 @@ final class SimulatedGroupCoordinator {
                 Entry previous = offsets.get(key);
                 if (previous == null || previous.recordOffset() < entry.recordOffset()) {
                     offsets.put(key, entry);
-                    if (batch.producerId() < FIRST_APPLICATION_PRODUCER_ID) {
+                    if (batch.producerId() < FIRST_APPLICATION_PRODUCER_ID && !isStandbyGroup(key.group())) {
                         offsets.put(key, new Entry(entry.commit(), entry.recordOffset(), batch.baseOffset()));
                         // A first offset that took effect while this one was pending has never been stable.
                         boolean replacesOffset = previous != null && previous.markerOffset() < entry.recordOffset();

@@ -14,7 +14,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** One of East's 40 brokers is slow, and has the offsets of as many groups as a shard has at the full load. */
+/** One of East's brokers is slow, and has the offsets of as many groups as a shard has at the full load. */
 class SlowBrokerTest {
     private static final String ORIGIN = "north";
     private static final int GROUP_COUNT = 270;
@@ -28,8 +28,15 @@ class SlowBrokerTest {
     private int stepCount;
 
     @ParameterizedTest
-    @CsvSource({"3, 700, true", "3, 1000, false"})
-    void checkpointAgeStaysWithinTenSeconds(long seed, int meanWriteDelayMs, boolean backlog) {
+    @CsvSource({
+        "3, 40, 700, true",
+        "3, 40, 1000, false",
+        "1, 40, 1400, true",
+        "1, 9, 1000, false",
+        "1, 3, 1000, false",
+        "3, 3, 1000, true"
+    })
+    void checkpointAgeStaysWithinTenSeconds(long seed, int brokerCount, int meanWriteDelayMs, boolean backlog) {
         mesh = new SimulatedMesh(seed, UnaryOperator.identity());
         north = mesh.sites.get(0);
         east = mesh.sites.get(1);
@@ -39,7 +46,7 @@ class SlowBrokerTest {
         // A sixth of the connections is reserved for other shards.
         east.coordinator.connectionCount = ConnectionRange.GROUP_WRITE.getCount(true) * 5 / 6;
         SimulatedBrokers brokers = east.cluster.getBrokers();
-        brokers.setBrokerCount(40);
+        brokers.setBrokerCount(brokerCount);
         TopicPartition slowPartition = east.coordinator.getPartition(GroupRecord.TOPIC, "group-0");
         groups = IntStream.iterate(0, index -> index + 1)
                 .mapToObj(index -> "group-" + index)

@@ -19,7 +19,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class CommitPipeline {
     /** Requests that are unsent this long after the first append move to the next transaction, before this expires. */
-    private static final long SEND_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final long MIN_SEND_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
+
+    /** A further round of requests costs one slow write, and the next transaction at least two. */
+    private static final int MAX_ROUND_COUNT = 4;
 
     /** Each concurrent request needs a connection, so a fast broker gets them over about this time. */
     private static final long SEND_DURATION_NANOS = Duration.ofMillis(40).toNanos();
@@ -38,6 +41,7 @@ final class CommitPipeline {
     private final Consumer<KafkaException> onFailure;
     private int pendingRequestCount;
     private long latencyNanos;
+    private long expiryNanos;
     private @Nullable Long firstAppendNanos;
     private volatile boolean cancelled;
 
@@ -60,8 +64,22 @@ final class CommitPipeline {
         this.onFailure = session.guardCallback(onFailure);
     }
 
-    void startRequests() {
-        context.commitScheduler().execute(this::sendRequests);
+    /**
+     * Starts sending.
+     *
+     * @param transactionExpiryNanos when the coordinator may abort the transaction
+     * @param appendLatencyNanos the latency of a commit that the broker has appended in this transaction, or -1 if there is none
+     */
+    void startRequests(long transactionExpiryNanos, long appendLatencyNanos) {
+        long remainingNanos = transactionExpiryNanos - context.scheduler().getNanoTime();
+        context.commitScheduler().execute(() -> {
+            expiryNanos = context.commitScheduler().getNanoTime() + remainingNanos;
+            if (appendLatencyNanos >= 0) {
+                latencyNanos = appendLatencyNanos;
+                firstAppendNanos = context.commitScheduler().getNanoTime();
+            }
+            sendRequests();
+        });
     }
 
     /** Returns the highest latency of a request. The results must have been delivered. */
@@ -113,7 +131,11 @@ final class CommitPipeline {
         if (firstAppendNanos == null) {
             return pendingRequestCount == 0;
         }
-        return context.commitScheduler().getNanoTime() - firstAppendNanos <= SEND_TIMEOUT_NANOS
+        // The last request, the read of its offsets and EndTxn must precede the expiry.
+        long timeoutNanos = Math.max(
+                MIN_SEND_TIMEOUT_NANOS,
+                Math.min(expiryNanos - firstAppendNanos - 3 * latencyNanos, MAX_ROUND_COUNT * latencyNanos));
+        return context.commitScheduler().getNanoTime() - firstAppendNanos <= timeoutNanos
                 && pendingRequestCount <= requests.size() * latencyNanos / SEND_DURATION_NANOS
                 && (pendingRequestCount < MAX_QUEUED_REQUESTS
                         || context.commitWriter().hasSpareConnection(routingGroup));

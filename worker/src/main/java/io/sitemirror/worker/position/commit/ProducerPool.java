@@ -1,12 +1,11 @@
 package io.sitemirror.worker.position.commit;
 
-import io.sitemirror.worker.kafka.group.CoordinatorReplicas;
 import io.sitemirror.worker.position.session.ShardClaim;
 import io.sitemirror.worker.position.session.ShardId;
 import io.sitemirror.worker.position.session.ShardSession;
-import io.sitemirror.worker.runtime.Backoff;
 import io.sitemirror.worker.status.ProblemRegistry;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -15,6 +14,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.ConcurrentTransactionsException;
 import org.jspecify.annotations.Nullable;
@@ -22,23 +22,24 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Selects the transactional ID of a shard, and replaces one whose coordinator has stalled. This affects only progress:
+ * Selects the transactional ID of a shard, or several in rotation while transactions are slow, and replaces one whose coordinator has stalled. This affects only progress:
  * the IDs do not fence each other.
  */
 public final class ProducerPool {
     private static final Logger LOG = LoggerFactory.getLogger(ProducerPool.class);
     private static final String PROBLEM_KIND = "position_transaction_incomplete";
 
-    /** Enough for an ID in each of the default 50 partitions of {@code __transaction_state}. IDs are reused. */
-    private static final int ID_COUNT = 256;
+    /** While transactions are slow, one ID runs, one opens the next transaction, and one completes the previous one. */
+    private static final int ROTATION_ID_COUNT = 3;
 
-    private static final Duration MIN_STALL_TIMEOUT = Duration.ofMillis(400);
+    /** Transactions that take this long are opened in advance. */
+    private static final long SLOW_TRANSACTION_NANOS = Duration.ofSeconds(1).toNanos();
 
-    /** One failed broker can stall several IDs in a row. */
-    private static final int STALL_COUNT_FOR_BACKOFF = 3;
+    /** For how long after a slow transaction or a stall that continues. */
+    private static final long ROTATION_NANOS = Duration.ofSeconds(10).toNanos();
 
-    /** Keeps a coordinator that answers but does not complete transactions from being selected again at once. */
-    private static final long EXCLUSION_NANOS = Duration.ofSeconds(15).toNanos();
+    /** The IDs for a rotation are initialized before it, but not while a takeover is catching up. */
+    private static final long SPARE_ID_DELAY_NANOS = Duration.ofSeconds(5).toNanos();
 
     /** Exceeds the brokers' default {@code request.timeout.ms}, after which they send a marker again. */
     private static final long PROBLEM_DELAY_NANOS = Duration.ofSeconds(40).toNanos();
@@ -48,9 +49,6 @@ public final class ProducerPool {
 
     /** A longer stall waits for a failover, after which the transaction's offsets may be those of a lost tail. */
     private static final long MAX_STALL_NANOS = Duration.ofMillis(1_500).toNanos();
-
-    /** Covers the intervals in which an overloaded broker happens to be fast. */
-    private static final long AVOIDANCE_NANOS = Duration.ofMinutes(5).toNanos();
 
     /** A step that began at {@code stepNanos}, and was found stalled at {@code startNanos}. */
     private static final class Stall {
@@ -70,69 +68,72 @@ public final class ProducerPool {
 
     private final Map<Integer, ShardProducer> producers = new TreeMap<>();
 
-    /** By ID index, when the ID stalled. */
-    private final Map<Integer, Long> stalledIds = new TreeMap<>();
-
-    /** By ID index, until when the ID's brokers are avoided because it was slow. */
-    private final Map<Integer, Long> slowIds = new TreeMap<>();
+    /** The stalls whose transactions were abandoned, until their coordinators have completed those. */
+    private final List<Stall> abandonedStalls = new ArrayList<>();
 
     private final Set<String> reportedIds = new HashSet<>();
-    private final Backoff stallTimeout = new Backoff(MIN_STALL_TIMEOUT, Duration.ofSeconds(30));
+    private final StallTimeout stallTimeout;
     private final TransactionTimeout transactionTimeout;
+    private final IdRanking ranking;
     private final ShardSession session;
     private final ShardClaim claim;
     private final TransactionScheduler scheduler;
-    private CoordinatorReplicas replicas = CoordinatorReplicas.UNKNOWN;
-    private @Nullable ShardProducer preferred;
 
-    /** Remains in use while a better placed ID is initialized. */
+    /** The best ID's index, followed by those that take turns with it in a rotation. */
+    private List<Integer> selectedIndexes = List.of();
+
+    /** The producer of the last transaction. It remains in use while a better placed ID is initialized. */
     private @Nullable ShardProducer current;
 
     /** When the shard was last seen loading. All shards of a takeover queue for their epochs until then. */
     private long loadingNanos;
 
+    private long rotationEndNanos = Long.MIN_VALUE;
+    private long selectionNanos;
+    private boolean selectedForRotation;
+    private boolean transactionCompleted;
     private @Nullable Stall stall;
-    private int stallCount;
 
     public ProducerPool(ShardSession session, ShardClaim claim, TransactionScheduler scheduler) {
         this.session = session;
         this.claim = claim;
         this.scheduler = scheduler;
         transactionTimeout = new TransactionTimeout(session.getContext().scheduler());
+        stallTimeout = new StallTimeout(session.getContext().scheduler());
+        ranking = new IdRanking(session, scheduler, producers.keySet(), this::isInitializing);
     }
 
     public void runTick() {
+        abandonedStalls.removeIf(this::tryRecordLateCompletion);
         if (claim.isRenewing()) {
             // The offsets partition may be the cause of the stall, and no other ID would help.
             return;
         }
-        boolean recovered = stalledIds
-                .entrySet()
-                .removeIf(entry ->
-                        session.getNanoTime() - entry.getValue() > EXCLUSION_NANOS && !isInitializing(entry.getKey()));
-        recovered |= slowIds.values().removeIf(endNanos -> endNanos < session.getNanoTime());
-        CoordinatorReplicas currentReplicas = session.getContext().writer().getCoordinatorReplicas();
-        if (preferred == null
-                || recovered
-                || !replicas.equals(currentReplicas)
-                || stalledIds.containsKey(preferred.getIdIndex())) {
-            replicas = currentReplicas;
-            preferred = selectProducer();
+        if (ranking.refreshState() || (selectedForRotation && !isRotating())) {
+            selectIds();
         }
         loadingNanos = claim.isAcquired() ? loadingNanos : session.getNanoTime();
+        ShardProducer preferred = getProducer(selectedIndexes.get(0));
+        if (isRotating() || (transactionCompleted && session.getNanoTime() - loadingNanos > SPARE_ID_DELAY_NANOS)) {
+            selectedIndexes.forEach(this::getProducer);
+        }
         Long startNanos = preferred.findInitializationStartNanos();
         if (startNanos != null
-                && !stalledIds.containsKey(preferred.getIdIndex())
+                && !ranking.isExcluded(preferred.getIdIndex())
                 && isStalled(Math.max(startNanos, loadingNanos))) {
             excludeProducer(preferred);
         }
         producers.values().forEach(this::updateProblem);
     }
 
-    /** Returns a producer that has an identity, or null. No transaction may be running. */
+    /** Returns a producer that has an identity, or null. No transaction may be running or on standby. */
     @Nullable
     ShardProducer findReadyProducer() {
-        if (preferred != null && preferred.findIdentity() != null) {
+        ShardProducer preferred = selectedIndexes.isEmpty() ? null : getProducer(selectedIndexes.get(0));
+        if (isRotating()) {
+            ShardProducer next = findNextProducer(null);
+            current = next == null ? current : next;
+        } else if (preferred != null && preferred.findIdentity() != null) {
             current = preferred;
         }
         if (current == null || claim.isRenewing()) {
@@ -140,6 +141,27 @@ public final class ProducerPool {
         }
         current.applyTimeout();
         return current.findIdentity() == null ? null : current;
+    }
+
+    /** Gives the IDs of a rotation their transaction timeout, unless they are {@code running} or on {@code standby}. */
+    void updateTimeouts(ShardProducer running, @Nullable ShardProducer standby) {
+        if (isRotating()) {
+            streamSelectedProducers()
+                    .filter(producer -> !producer.equals(running) && !producer.equals(standby))
+                    .forEach(ShardProducer::applyTimeout);
+        }
+    }
+
+    void recordStart(ShardProducer producer) {
+        current = producer;
+        producer.recordUse();
+    }
+
+    /** Records that a transaction has taken {@code durationNanos} so far, without the time on standby. */
+    void recordDuration(long durationNanos) {
+        if (durationNanos >= SLOW_TRANSACTION_NANOS) {
+            extendRotation();
+        }
     }
 
     @Nullable
@@ -153,29 +175,45 @@ public final class ProducerPool {
 
     /** Returns whether the coordinator has stalled on a step that began at {@code startNanos}. */
     boolean isStalled(long startNanos) {
-        return scheduler.isCoordinatorStalled(startNanos, stallTimeout.getDelay());
+        return scheduler.isCoordinatorStalled(startNanos, stallTimeout.getValue());
     }
 
-    /** The preferred ID shares brokers with the offsets partition, so it stays slow for as long as that does. */
+    /** Records the response to an AddOffsetsToTxn request that was sent at {@code startNanos}. */
+    void recordBeginning(long startNanos) {
+        scheduler.recordCompletion(startNanos);
+        stallTimeout.recordLatency(session.getNanoTime() - startNanos);
+    }
+
+    void recordStepLatency(long latencyNanos) {
+        stallTimeout.recordLatency(latencyNanos);
+    }
+
     void recordCommitLatency(long latencyNanos) {
-        if (scheduler.isSlow(latencyNanos, MIN_STALL_TIMEOUT)) {
-            slowIds.replaceAll((index, endNanos) -> session.getNanoTime() + AVOIDANCE_NANOS);
+        stallTimeout.recordLatency(latencyNanos);
+        if (scheduler.isSlow(latencyNanos, StallTimeout.MIN_TIMEOUT)) {
+            ranking.avoidOffsetsBrokers();
+        }
+    }
+
+    /** Records the response to EndTxn, which depends only on the brokers of the ID of {@code producer}. */
+    void recordDecisionLatency(ShardProducer producer, long latencyNanos) {
+        if (scheduler.isSlow(latencyNanos, StallTimeout.MIN_TIMEOUT)) {
+            ranking.avoidBrokers(producer.getIdIndex());
         }
     }
 
     void recordTransaction(long openNanos, boolean completed) {
         transactionTimeout.recordTransaction(openNanos);
         if (stall != null && completed) {
-            // The coordinator was only slow. An expired exclusion lets the next tick select its ID again if none is
-            // better.
+            // The coordinator was only slow.
             current = stall.producer;
-            stalledIds.put(stall.producer.getIdIndex(), session.getNanoTime() - EXCLUSION_NANOS - 1);
+            ranking.endExclusion(stall.producer.getIdIndex());
         }
         stall = null;
         if (completed) {
-            stallCount = 0;
-            stallTimeout.reset();
-            replicas.getOffsetsReplicas(session.getShard().index()).inSync().forEach(scheduler::recordBrokerSuccess);
+            transactionCompleted = true;
+            stallTimeout.recordCompletion();
+            ranking.getOffsetsReplicas().inSync().forEach(scheduler::recordBrokerSuccess);
         }
     }
 
@@ -191,28 +229,38 @@ public final class ProducerPool {
             Stall started = new Stall(stalled, stepNanos, nowNanos);
             stall = started;
             excludeProducer(stalled);
-            claim.renewClaim(() -> started.probeNanos = session.getNanoTime() - nowNanos);
+            claim.renewClaim(() -> {
+                started.probeNanos = session.getNanoTime() - nowNanos;
+                stallTimeout.recordLatency(started.probeNanos);
+                if (StallTimeout.isSlowStep(started.probeNanos)) {
+                    // The offsets partition explains the stall, so the ID's coordinator is no worse than another.
+                    ranking.avoidOffsetsBrokers();
+                    ranking.endExclusion(stalled.getIdIndex());
+                }
+            });
         }
         long elapsedNanos = nowNanos - stall.startNanos;
         if (stall.probeNanos >= 0
                 && elapsedNanos >= PROBE_FACTOR * stall.probeNanos
-                && preferred != null
-                && preferred.findIdentity() != null) {
+                && findNextProducer(stalled) != null) {
             stalled.renewEpochWithoutClaim();
-            return true;
+        } else if (elapsedNanos < MAX_STALL_NANOS || (decided && stall.probeNanos < 0) || !isStalled(stepNanos)) {
+            // No other transaction can begin before the claim is written, and the marker precedes that on a slow
+            // broker.
+            return false;
         }
-        // No other transaction can begin before the claim is written, and the marker precedes that on a slow broker.
-        return elapsedNanos >= MAX_STALL_NANOS && !(decided && stall.probeNanos < 0);
+        abandonedStalls.removeIf(other -> other.producer.equals(stalled));
+        abandonedStalls.add(stall);
+        stall = null;
+        return true;
     }
 
-    /** Lets the next tick select an ID on other brokers. The timeout doubles until a transaction completes. */
+    /** Lets the next tick select an ID on other brokers. */
     private void excludeProducer(ShardProducer stalled) {
-        stalledIds.put(stalled.getIdIndex(), session.getNanoTime());
-        slowIds.put(stalled.getIdIndex(), session.getNanoTime() + AVOIDANCE_NANOS);
+        ranking.excludeId(stalled.getIdIndex());
         current = stalled.equals(current) ? null : current;
-        if (++stallCount >= STALL_COUNT_FOR_BACKOFF) {
-            stallTimeout.nextDelay();
-        }
+        stallTimeout.recordStall();
+        extendRotation();
         LOG.debug("The coordinator of {} has stalled", stalled.getTransactionalId());
     }
 
@@ -228,42 +276,60 @@ public final class ProducerPool {
         reportedIds.forEach(id -> session.getContext().problems().clear(PROBLEM_KIND, id));
     }
 
-    private ShardProducer selectProducer() {
-        List<Integer> suspectedBrokers = stalledIds.keySet().stream()
-                .flatMap(index -> getBrokers(index).stream())
-                .filter(broker -> !scheduler.isBrokerHealthy(broker))
-                .toList();
-        List<Integer> suspectedCoordinators = stalledIds.keySet().stream()
-                .flatMap(index -> getBrokers(index).stream().limit(1))
-                .toList();
-        List<Integer> slowBrokers = slowIds.keySet().stream()
-                .flatMap(index -> getBrokers(index).stream())
-                .toList();
-        List<Integer> offsetsBrokers =
-                replicas.getOffsetsReplicas(session.getShard().index()).assigned();
-        return getProducer(IntStream.range(0, ID_COUNT)
-                .boxed()
-                .min(Comparator.<Integer, Boolean>comparing(stalledIds::containsKey)
-                        .thenComparing(index -> stalledIds.containsKey(index) && isInitializing(index))
-                        .thenComparing(
-                                index -> getBrokers(index).stream().limit(1).anyMatch(suspectedCoordinators::contains))
-                        .thenComparingLong(index -> suspectedBrokers.stream()
-                                .filter(getBrokers(index)::contains)
-                                .count())
-                        // Three of a transaction's six sequential writes are the coordinator's.
-                        .thenComparingLong(index -> slowBrokers.stream()
-                                .filter(getBrokers(index)::contains)
-                                .count())
-                        // Each further broker is one whose failure can leave a transaction of this shard open.
-                        .thenComparingLong(index -> getBrokers(index).stream()
-                                .filter(broker -> !offsetsBrokers.contains(broker))
-                                .count()))
-                .orElseThrow());
+    private boolean tryRecordLateCompletion(Stall abandoned) {
+        boolean completed = abandoned.producer.getGrantNanos() > abandoned.startNanos;
+        if (completed) {
+            stallTimeout.recordLatency(abandoned.producer.getGrantNanos() - abandoned.stepNanos);
+        }
+        return completed;
     }
 
-    private List<Integer> getBrokers(int idIndex) {
-        return replicas.getTransactionReplicas(session.getShard().getTransactionalId(idIndex))
-                .assigned();
+    boolean isRotating() {
+        return session.getNanoTime() < rotationEndNanos;
+    }
+
+    private void extendRotation() {
+        rotationEndNanos = session.getNanoTime() + ROTATION_NANOS;
+    }
+
+    private void selectIds() {
+        selectionNanos = session.getNanoTime();
+        selectedForRotation = isRotating();
+        selectedIndexes = ranking.selectIds(ROTATION_ID_COUNT);
+        if (!selectedForRotation) {
+            int preferredIndex = selectedIndexes.get(0);
+            selectedIndexes = Stream.concat(
+                            Stream.of(preferredIndex),
+                            ranking.selectReplacements(preferredIndex, ROTATION_ID_COUNT - 1).stream())
+                    .toList();
+        }
+    }
+
+    /**
+     * Returns the least recently used producer that is ready for a slow transaction, or null. It is a selected one unless
+     * none of those has become ready in the usual time.
+     */
+    @Nullable
+    ShardProducer findNextProducer(@Nullable ShardProducer running) {
+        boolean selectionOverdue = session.getNanoTime() - selectionNanos > StallTimeout.MIN_TIMEOUT.toNanos();
+        return (selectionOverdue ? producers.values().stream() : streamSelectedProducers())
+                .filter(producer -> !producer.equals(running)
+                        && !ranking.isExcluded(producer.getIdIndex())
+                        && producer.findIdentity() != null
+                        && producer.getTimeout().compareTo(TransactionTimeout.MIN_STANDBY_TIMEOUT) >= 0)
+                .min(Comparator.<ShardProducer, Boolean>comparing(
+                                producer -> !selectedIndexes.contains(producer.getIdIndex()))
+                        .thenComparingLong(ShardProducer::getUseNanos))
+                .orElse(null);
+    }
+
+    private Stream<ShardProducer> streamSelectedProducers() {
+        return selectedIndexes.stream().map(producers::get).filter(Objects::nonNull);
+    }
+
+    private Duration getTransactionTimeout(int idIndex) {
+        boolean spare = selectedIndexes.indexOf(idIndex) > 0 && (current == null || current.getIdIndex() != idIndex);
+        return isRotating() || spare ? transactionTimeout.getStandbyValue() : transactionTimeout.getValue();
     }
 
     private boolean isInitializing(int idIndex) {
@@ -272,7 +338,8 @@ public final class ProducerPool {
 
     private ShardProducer getProducer(int idIndex) {
         return producers.computeIfAbsent(
-                idIndex, unused -> new ShardProducer(session, claim, scheduler, transactionTimeout, idIndex));
+                idIndex,
+                unused -> new ShardProducer(session, claim, scheduler, () -> getTransactionTimeout(idIndex), idIndex));
     }
 
     private void updateProblem(ShardProducer producer) {

@@ -17,7 +17,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs one {@link TranslationTransaction} of a shard at a time, and neutralizes all other open translations: those of
- * former owners and of abandoned transactions can still commit, so their positions are written again.
+ * former owners and of abandoned transactions can still commit, so their positions are written again. While transactions are
+ * slow, it keeps the next one open as a {@link StandbyTransaction}.
  */
 public final class ShardCommitter {
     private static final Logger LOG = LoggerFactory.getLogger(ShardCommitter.class);
@@ -29,6 +30,11 @@ public final class ShardCommitter {
     /** Between transactions, consumers can fetch stable offsets. */
     private static final long TRANSACTION_GAP_NANOS = Duration.ofMillis(150).toNanos();
 
+    /** A transaction on standby holds its offsets at once, so the gap before it grows with its predecessor's duration. */
+    private static final int DURATION_PER_STANDBY_GAP = 10;
+
+    private static final long MAX_STANDBY_GAP_NANOS = Duration.ofMillis(400).toNanos();
+
     /** Covers the loading of the source's shard, its snapshot and the lookups of both sites. */
     private static final long CATCH_UP_NANOS = Duration.ofSeconds(2).toNanos();
 
@@ -38,6 +44,7 @@ public final class ShardCommitter {
     private final ShardSession session;
     private final ShardClaim claim;
     private @Nullable TranslationTransaction transaction;
+    private @Nullable StandbyTransaction standby;
     private @Nullable ShardProducer producer;
     private @Nullable KafkaException failure;
     private long nextTransactionNanos = Long.MIN_VALUE;
@@ -46,6 +53,12 @@ public final class ShardCommitter {
     private long markerNanos = Long.MIN_VALUE;
     private int lastRequestCount;
     private boolean overloaded;
+
+    /** Whether {@link #standby} is a postponed transaction, which would expire in the queue for another permit. */
+    private boolean permitRetained;
+
+    /** For how long a transaction runs before the next one is opened. */
+    private long standbyDelayNanos;
 
     /** The reader of {@code context} must have replayed the log. */
     public ShardCommitter(CommitContext context, ShardClaim claim) {
@@ -63,16 +76,25 @@ public final class ShardCommitter {
      */
     public void runTick(boolean saturated, ImportProgress importProgress) {
         if (transaction == null) {
+            if (standby != null) {
+                standby.checkProgress();
+            }
             return;
         }
         transaction.advanceStep();
         transaction.checkCoordinator();
-        if (transaction.isFinished()) {
+        openStandby(transaction);
+        if (transaction.isPostponed()) {
+            nextTransactionNanos = Long.MIN_VALUE;
+            importProgress.finishTransaction(false);
+            transaction = null;
+            permitRetained = true;
+        } else if (transaction.isFinished()) {
             failure = transaction.getFailure();
             if (failure == null) {
                 progressNanos = session.getNanoTime();
                 long gapStartNanos = saturated ? markerNanos : progressNanos;
-                nextTransactionNanos = Math.max(nextTransactionNanos, gapStartNanos + TRANSACTION_GAP_NANOS);
+                nextTransactionNanos = Math.max(nextTransactionNanos, gapStartNanos + getGapNanos(transaction));
             } else {
                 LOG.debug(
                         "Abandoned a transaction in {}: {}",
@@ -80,6 +102,7 @@ public final class ShardCommitter {
                         failure.toString());
                 nextTransactionNanos = Long.MIN_VALUE;
             }
+            standbyDelayNanos = failure == null ? transaction.getStandbyDelayNanos() : 0;
             List<ShardPosition> unsentPositions = transaction.getUnsentPositions();
             overloaded = failure == null && !unsentPositions.isEmpty();
             writeOrder.recordUnsent(unsentPositions);
@@ -119,29 +142,35 @@ public final class ShardCommitter {
         if (transaction != null) {
             return false;
         }
-        producer = context.producers().findReadyProducer();
+        removeDiscardedStandby();
+        if (standby == null) {
+            producer = context.producers().findReadyProducer();
+        } else {
+            producer = standby.isOpen() ? standby.getProducer() : null;
+        }
         if (producer == null || (nowNanos < nextTransactionNanos && nowNanos >= catchUpEndNanos)) {
             cancelPreparation();
             return false;
         }
-        int brokerId = session.getContext()
-                .writer()
-                .getCoordinatorReplicas()
-                .getOffsetsReplicas(session.getShard().index())
-                .leader();
-        return context.scheduler().tryAcquirePermit(session.getShard(), brokerId, lastRequestCount);
+        return context.scheduler().tryAcquirePermit(session.getShard(), getCoordinatorId(), lastRequestCount);
     }
 
     /** Lets other shards begin their transactions first. No transaction may be running. */
     public void cancelPreparation() {
-        context.scheduler().releasePermit(session.getShard());
+        if (!permitRetained) {
+            context.scheduler().releasePermit(session.getShard());
+        }
     }
 
     /** Begins a transaction unless {@code writes} is empty. The next follows sooner if {@code moreQueued}. */
     public void commitWrites(List<OffsetWrite> writes, boolean moreQueued) {
+        permitRetained = false;
         if (writes.isEmpty()) {
             overloaded = false;
             lastRequestCount = 0;
+            if (standby != null) {
+                standby.recordIdleTick();
+            }
             progressNanos = session.getNanoTime();
             cancelPreparation();
             return;
@@ -150,9 +179,16 @@ public final class ShardCommitter {
             nextTransactionNanos = session.getNanoTime() + TRANSACTION_INTERVAL_NANOS;
         }
         transaction = new TranslationTransaction(
-                context, Objects.requireNonNull(producer), writeOrder.sortWrites(writes), sizeLimit);
+                context,
+                Objects.requireNonNull(producer),
+                standby,
+                writeOrder.sortWrites(writes),
+                sizeLimit,
+                opened -> standby = opened);
+        standby = null;
         lastRequestCount = transaction.getRequestCount();
         transaction.beginTransaction();
+        openStandby(transaction);
     }
 
     /** Suspends the intervals between transactions, because the next checkpoints have waited for a takeover. */
@@ -181,7 +217,8 @@ public final class ShardCommitter {
     }
 
     public void applyRecords(LogBatch batch) {
-        if (transaction == null || !transaction.includesBatch(batch)) {
+        if ((transaction == null || !transaction.includesBatch(batch))
+                && (standby == null || !standby.includesBatch(batch))) {
             supersedeTransaction(batch.producerId());
         }
     }
@@ -209,6 +246,46 @@ public final class ShardCommitter {
             transaction.cancelRequests();
         }
         context.scheduler().releasePermit(session.getShard());
+    }
+
+    private int getCoordinatorId() {
+        return session.getContext()
+                .writer()
+                .getCoordinatorReplicas()
+                .getOffsetsReplicas(session.getShard().index())
+                .leader();
+    }
+
+    private long getGapNanos(TranslationTransaction finished) {
+        return standby == null
+                ? TRANSACTION_GAP_NANOS
+                : Math.max(
+                        TRANSACTION_GAP_NANOS,
+                        Math.min(finished.getDurationNanos() / DURATION_PER_STANDBY_GAP, MAX_STANDBY_GAP_NANOS));
+    }
+
+    private void openStandby(TranslationTransaction running) {
+        removeDiscardedStandby();
+        // A transaction that waits for its predecessor or for a permit uses up its timeout.
+        ShardProducer next = standby == null
+                        && !running.isBeginning()
+                        && running.getDurationNanos() >= standbyDelayNanos
+                        && context.producers().isRotating()
+                        && !context.scheduler().isBrokerFull(session.getShard(), getCoordinatorId())
+                ? context.producers().findNextProducer(running.getProducer())
+                : null;
+        if (next != null) {
+            standby = StandbyTransaction.openTransaction(context, next);
+        }
+        context.producers().updateTimeouts(running.getProducer(), standby == null ? null : standby.getProducer());
+    }
+
+    private void removeDiscardedStandby() {
+        if (standby != null && standby.isDiscarded()) {
+            standby.discardTransaction();
+            permitRetained = false;
+            standby = null;
+        }
     }
 
     private void supersedeTransaction(long producerId) {

@@ -9,6 +9,7 @@ import io.sitemirror.worker.runtime.Backoff;
 import java.time.Duration;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
 
@@ -36,17 +37,19 @@ final class ShardProducer {
     private final ShardSession session;
     private final ShardClaim claim;
     private final TransactionScheduler scheduler;
-    private final TransactionTimeout timeout;
+    private final Supplier<Duration> timeout;
     private final TransactionClient transactions;
     private final int idIndex;
     private State state = new Checking();
+    private long useNanos = Long.MIN_VALUE;
+    private long grantNanos = Long.MIN_VALUE;
     private @Nullable KafkaException failure;
 
     ShardProducer(
             ShardSession session,
             ShardClaim claim,
             TransactionScheduler scheduler,
-            TransactionTimeout timeout,
+            Supplier<Duration> timeout,
             int idIndex) {
         this.session = session;
         this.claim = claim;
@@ -74,6 +77,24 @@ final class ShardProducer {
                 : null;
     }
 
+    /** Returns the transaction timeout of {@link #findIdentity}, which must not be null. */
+    Duration getTimeout() {
+        return ((Ready) state).timeout();
+    }
+
+    /** Returns when the coordinator last granted an epoch. It has then completed all earlier transactions of this ID. */
+    long getGrantNanos() {
+        return grantNanos;
+    }
+
+    void recordUse() {
+        useNanos = session.getNanoTime();
+    }
+
+    long getUseNanos() {
+        return useNanos;
+    }
+
     /** Returns since when the coordinator has not granted an epoch, or null if none is requested. */
     @Nullable
     Long findInitializationStartNanos() {
@@ -94,7 +115,14 @@ final class ShardProducer {
         }
     }
 
-    /** Like {@link #renewEpoch}, after a claim has just shown that the offsets partition is writable. */
+    /** Like {@link #renewEpoch()}, unless {@code identity} has been replaced already. */
+    void renewEpoch(ProducerIdentity identity) {
+        if (state instanceof Ready ready && ready.identity().equals(identity)) {
+            renewEpoch();
+        }
+    }
+
+    /** Like {@link #renewEpoch()}, after a claim has just shown that the offsets partition is writable. */
     void renewEpochWithoutClaim() {
         if (state instanceof Ready) {
             startInitialization();
@@ -103,7 +131,7 @@ final class ShardProducer {
 
     /** The coordinator takes a transaction timeout only with a new epoch. */
     void applyTimeout() {
-        if (state instanceof Ready ready && !ready.timeout().equals(timeout.getValue())) {
+        if (state instanceof Ready ready && !ready.timeout().equals(timeout.get())) {
             startInitialization();
         }
     }
@@ -115,12 +143,13 @@ final class ShardProducer {
     }
 
     private void requestEpoch(long startNanos) {
-        Duration requestedTimeout = timeout.getValue();
+        Duration requestedTimeout = timeout.get();
         transactions.initProducer(
                 getTransactionalId(),
                 requestedTimeout,
                 session.guardCallback(identity -> {
                     scheduler.recordCompletion(startNanos);
+                    grantNanos = session.getNanoTime();
                     failure = null;
                     state = new Checking();
                     claim.addProducer(identity.producerId(), idIndex);

@@ -86,6 +86,9 @@ public final class TransactionScheduler {
      * @param expectedRequestCount the share of that broker which the shard reserves while it waits
      */
     boolean tryAcquirePermit(ShardId shard, int brokerId, int expectedRequestCount) {
+        if (runningShards.containsKey(shard)) {
+            return true;
+        }
         long nowNanos = clock.getNanoTime();
         long waitStartNanos = waitingShards
                 .compute(
@@ -175,7 +178,8 @@ public final class TransactionScheduler {
                 > clock.getNanoTime() - MAX_SUCCESS_AGE_NANOS;
     }
 
-    private boolean isBrokerFull(ShardId shard, int brokerId) {
+    /** Returns whether the commits of other shards, which run or wait before {@code shard}, suffice to keep the broker busy. */
+    boolean isBrokerFull(ShardId shard, int brokerId) {
         Stream<Permit> earlierWaiters = waitingShards.entrySet().stream()
                 .takeWhile(entry -> !entry.getKey().equals(shard))
                 .map(Map.Entry::getValue);

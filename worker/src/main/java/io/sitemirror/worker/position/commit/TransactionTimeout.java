@@ -6,11 +6,17 @@ import java.time.Duration;
 
 /**
  * The timeout of a shard's transactions. If all workers die, consumers cannot fetch the offsets of an open transaction
- * until it has expired, so the timeout is only as long as the transactions need.
+ * until it has expired, so the timeout is only as long as the transactions need. By default, brokers look for expired
+ * transactions every 10 s.
  */
 final class TransactionTimeout {
-    /** By default, brokers look for expired transactions every 10 s. */
-    private static final Duration MIN_TIMEOUT = Duration.ofMillis(1_500);
+    /**
+     * The timeout also limits each write of the transaction coordinator, which repeats a write that takes longer without
+     * ever completing it. So this exceeds the 5 s that brokers allow an application's commit by default.
+     */
+    private static final Duration MIN_TIMEOUT = Duration.ofSeconds(6);
+
+    static final Duration MIN_STANDBY_TIMEOUT = Duration.ofSeconds(12);
 
     private static final Duration MAX_TIMEOUT = Duration.ofSeconds(24);
 
@@ -35,6 +41,12 @@ final class TransactionTimeout {
             timeout.reset();
         }
         return timeout.getDelay();
+    }
+
+    /** Returns the timeout for a transaction that is opened in advance, and so stays open while its predecessor runs. */
+    Duration getStandbyValue() {
+        Duration value = getValue();
+        return value.compareTo(MIN_STANDBY_TIMEOUT) > 0 ? value : MIN_STANDBY_TIMEOUT;
     }
 
     /** Records for how long a transaction was open, whatever its outcome. */

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -26,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * Beginning -> Sending -> Reading -> StoringClamped -> Ending -> Finished
+ * (start) -> Sending      it continues a {@link StandbyTransaction}
+ * Beginning -> Finished   that step was slow, so it becomes a {@link StandbyTransaction}
  * Reading -> Ending       it aborts
  * any step -> Finished    it is abandoned after a failure or a stall
  * </pre>
@@ -41,6 +44,9 @@ final class TranslationTransaction {
 
     /** A slower commit has waited for a failover or in a queue, and says nothing about the marker. */
     private static final long MAX_MARKER_NANOS = Duration.ofSeconds(3).toNanos();
+
+    /** After a slower AddOffsetsToTxn, newer offsets have arrived, and a failover may have truncated the planned ones. */
+    private static final long MAX_BEGIN_NANOS = Duration.ofMillis(750).toNanos();
 
     private sealed interface Step {}
 
@@ -68,8 +74,15 @@ final class TranslationTransaction {
     private final ShardProducer producer;
     private final ProducerIdentity identity;
     private final CommitRequests requests;
+    private final @Nullable StandbyTransaction standby;
     private final long startOffset;
     private final long startNanos;
+
+    /** When AddOffsetsToTxn was sent. */
+    private final long openStartNanos;
+
+    private final long timeoutNanos;
+    private final Consumer<StandbyTransaction> onPostponed;
 
     /** The writes whose result the planner has not been told. */
     private List<OffsetWrite> unresolvedWrites;
@@ -77,20 +90,37 @@ final class TranslationTransaction {
     private Step step;
     private long beginDurationNanos;
     private long commitLatencyNanos;
+    private long sendDurationNanos;
     private long openNanos = -1;
     private boolean complete;
+    private boolean postponed;
     private @Nullable KafkaException failure;
 
+    /**
+     * Creates a transaction.
+     *
+     * @param standby the open transaction of {@code producer} to continue, or null
+     * @param onPostponed takes over the open transaction if its writes are to be planned again
+     */
     TranslationTransaction(
-            CommitContext context, ShardProducer producer, List<OffsetWrite> writes, RequestSizeLimit sizeLimit) {
+            CommitContext context,
+            ShardProducer producer,
+            @Nullable StandbyTransaction standby,
+            List<OffsetWrite> writes,
+            RequestSizeLimit sizeLimit,
+            Consumer<StandbyTransaction> onPostponed) {
+        this.standby = standby;
+        this.onPostponed = onPostponed;
         this.context = context;
         this.producer = producer;
         session = context.session();
         identity = Objects.requireNonNull(producer.findIdentity());
         requests = new CommitRequests(writes, sizeLimit);
         unresolvedWrites = writes;
-        startOffset = context.reader().getReadPosition().offset();
+        startOffset = standby == null ? context.reader().getReadPosition().offset() : standby.getStartOffset();
         startNanos = session.getNanoTime();
+        openStartNanos = standby == null ? startNanos : standby.getStartNanos();
+        timeoutNanos = producer.getTimeout().toNanos();
         step = new Beginning(startNanos);
     }
 
@@ -100,12 +130,18 @@ final class TranslationTransaction {
 
     void beginTransaction() {
         context.scheduler().setRequestCount(session.getShard(), getRequestCount());
+        context.producers().recordStart(producer);
+        if (standby != null) {
+            beginDurationNanos = standby.getBeginDurationNanos();
+            sendOffsets(standby.isVerified() ? standby.getCommitLatencyNanos() : -1);
+            return;
+        }
         ShardContext io = session.getContext();
         io.transactions()
                 .addOffsets(
                         identity,
                         session.getControlGroup(),
-                        session.guardTask(this::sendOffsets),
+                        session.guardTask(this::finishBeginning),
                         session.guardCallback(this::abandonTransaction));
     }
 
@@ -136,6 +172,8 @@ final class TranslationTransaction {
 
     /** Abandons the transaction once another ID can replace its stalled one. That would not speed up the other steps. */
     void checkCoordinator() {
+        long openingNanos = standby == null ? 0 : standby.getBeginDurationNanos() + standby.getCommitLatencyNanos();
+        context.producers().recordDuration(openingNanos + getDurationNanos());
         if (step instanceof Sending sending
                 && !sending.probing()
                 && context.reader().findOpenTranslation(identity.producerId()) == null
@@ -169,16 +207,35 @@ final class TranslationTransaction {
         }
     }
 
+    ShardProducer getProducer() {
+        return producer;
+    }
+
+    long getDurationNanos() {
+        return session.getNanoTime() - startNanos;
+    }
+
+    /** Returns for how long this transaction sent further rounds of commits, which the opening of a successor does not need. */
+    long getStandbyDelayNanos() {
+        return Math.max(0, sendDurationNanos - 2 * commitLatencyNanos);
+    }
+
+    boolean isBeginning() {
+        return step instanceof Beginning;
+    }
+
+    /** Returns whether the transaction has returned all of its writes to the queue, and stays open for the next plan. */
+    boolean isPostponed() {
+        return postponed;
+    }
+
     boolean isFinished() {
         return step instanceof Finished;
     }
 
     String describeStep() {
         return "%s for %d writes, %d ms after its start"
-                .formatted(
-                        step.getClass().getSimpleName(),
-                        unresolvedWrites.size(),
-                        (session.getNanoTime() - startNanos) / 1_000_000);
+                .formatted(step.getClass().getSimpleName(), unresolvedWrites.size(), getDurationNanos() / 1_000_000);
     }
 
     /** Returns whether every write that was sent is committed or rejected. */
@@ -237,15 +294,31 @@ final class TranslationTransaction {
                         failureThatCountsAsStall -> {});
     }
 
-    private void sendOffsets() {
-        if (step instanceof Beginning beginning) {
-            context.scheduler().recordCompletion(beginning.startNanos());
-            beginDurationNanos = session.getNanoTime() - beginning.startNanos();
-            CommitPipeline pipeline = new CommitPipeline(
-                    session, identity, requests.createRequests(), this::applyResults, this::abandonTransaction);
-            step = new Sending(pipeline, session.getNanoTime(), false);
-            pipeline.startRequests();
+    private void finishBeginning() {
+        if (!(step instanceof Beginning beginning)) {
+            return;
         }
+        beginDurationNanos = session.getNanoTime() - beginning.startNanos();
+        if (beginDurationNanos > MAX_BEGIN_NANOS) {
+            context.planner().prependPositions(requests.getUnsentPositions());
+            unresolvedWrites = List.of();
+            postponed = true;
+            step = new Finished();
+            StandbyTransaction opened =
+                    new StandbyTransaction(context, producer, identity, timeoutNanos, startOffset, startNanos);
+            onPostponed.accept(opened);
+            opened.sendCommit();
+        } else {
+            context.producers().recordBeginning(beginning.startNanos());
+            sendOffsets(-1);
+        }
+    }
+
+    private void sendOffsets(long appendLatencyNanos) {
+        CommitPipeline pipeline = new CommitPipeline(
+                session, identity, requests.createRequests(), this::applyResults, this::abandonTransaction);
+        step = new Sending(pipeline, session.getNanoTime(), false);
+        pipeline.startRequests(openStartNanos + timeoutNanos, appendLatencyNanos);
     }
 
     private void applyResults(List<Map<TopicPartition, KafkaException>> rejectionsByRequest) {
@@ -253,6 +326,7 @@ final class TranslationTransaction {
             return;
         }
         commitLatencyNanos = sending.pipeline().getLatencyNanos();
+        sendDurationNanos = getDurationNanos();
         context.producers().recordCommitLatency(commitLatencyNanos);
         context.scheduler().setRequestCount(session.getShard(), 0);
         requests.applyResults(rejectionsByRequest, acceptedWrites::add, context.planner()::rejectWrite);
@@ -282,10 +356,13 @@ final class TranslationTransaction {
                 context.clampedStore().putValue(write.position(), unclamped, write.getOffset());
             }
         }
-        if (clampedPositions.isEmpty()) {
+        if (!clampedPositions.isEmpty()) {
+            context.clampedStore().sendChanges();
+        }
+        // If the coordinator is that slow, the values are stored while it writes the decision and the marker.
+        if (clampedPositions.isEmpty() || beginDurationNanos >= MIN_CLAMPED_TIMEOUT.toNanos()) {
             endTransaction(true);
         } else {
-            context.clampedStore().sendChanges();
             step = new StoringClamped(context.clampedStore().getRevision());
         }
     }
@@ -295,12 +372,15 @@ final class TranslationTransaction {
     }
 
     private void endTransaction(boolean commit) {
-        openNanos = session.getNanoTime() - startNanos;
-        boolean empty = context.reader().findOpenTranslation(identity.producerId()) == null;
+        openNanos = session.getNanoTime() - openStartNanos;
+        boolean empty = standby == null
+                ? context.reader().findOpenTranslation(identity.producerId()) == null
+                : context.reader().getOpenPositions(identity.producerId()).isEmpty();
         complete = empty && acceptedWrites.isEmpty();
         step = new Ending(session.getNanoTime(), false, empty);
         Runnable onResponse = () -> {
             if (step instanceof Ending ending) {
+                context.producers().recordDecisionLatency(producer, session.getNanoTime() - ending.startNanos());
                 updateEnding(new Ending(ending.startNanos(), true, ending.markerRead()));
             }
         };
@@ -318,6 +398,7 @@ final class TranslationTransaction {
         if (ending.responseReceived() && ending.markerRead()) {
             step = new Finished();
             context.scheduler().recordMarker(ending.startNanos(), beginDurationNanos);
+            context.producers().recordStepLatency(session.getNanoTime() - ending.startNanos());
             context.producers().recordTransaction(openNanos, true);
         }
     }
@@ -329,7 +410,8 @@ final class TranslationTransaction {
         cancelRequests();
         step = new Finished();
         failure = cause;
-        context.producers().recordTransaction(openNanos < 0 ? session.getNanoTime() - startNanos : openNanos, false);
+        context.producers()
+                .recordTransaction(openNanos < 0 ? session.getNanoTime() - openStartNanos : openNanos, false);
         producer.renewEpoch();
         resolveWrites(false);
         context.reader().getOpenPositions(identity.producerId()).forEach(context.planner()::requestRewrite);

@@ -8,19 +8,25 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Orders the writes of a transaction, whose last requests a slow broker leaves for the next one. A pending position has
- * missed a transaction already, but returns from its lookup to the end of the queue.
+ * Orders the writes of a transaction, whose last requests a slow broker leaves for the next one. Those that have missed the
+ * most transactions come first. A pending position has missed one already, but returns from its lookup to the end of the queue.
  */
 final class WriteOrder {
-    /** A position that was unsent this often precedes the pending ones, so that they cannot starve it. */
-    private static final int MAX_UNSENT_COUNT = 2;
+    /** Bounds the entries of positions that need no write any more. */
+    private static final int MAX_ABSENT_COUNT = 64;
+
+    /** By position, the index of the first transaction that left it unsent. That outlasts a lookup, during which it has no write. */
+    private final Map<ShardPosition, Long> firstUnsentIndexes = new HashMap<>();
 
     private Map<ShardPosition, Integer> unsentCounts = Map.of();
+    private List<OffsetWrite> lastWrites = List.of();
+    private long transactionIndex;
 
     List<OffsetWrite> sortWrites(List<OffsetWrite> writes) {
-        return writes.stream()
-                .sorted(Comparator.comparingInt(write -> getRank(write.position())))
+        lastWrites = writes.stream()
+                .sorted(Comparator.comparingLong(write -> getRank(write.position())))
                 .toList();
+        return lastWrites;
     }
 
     /** Records the {@code positions} that the last transaction did not send. */
@@ -28,6 +34,18 @@ final class WriteOrder {
         Map<ShardPosition, Integer> counts = new HashMap<>();
         positions.forEach(position -> counts.put(position, unsentCounts.getOrDefault(position, 0) + 1));
         unsentCounts = counts;
+        if (positions.isEmpty()) {
+            firstUnsentIndexes.clear();
+        } else {
+            lastWrites.stream()
+                    .map(OffsetWrite::position)
+                    .filter(position -> !counts.containsKey(position))
+                    .forEach(firstUnsentIndexes::remove);
+            firstUnsentIndexes.values().removeIf(index -> transactionIndex - index > MAX_ABSENT_COUNT);
+            positions.forEach(position -> firstUnsentIndexes.putIfAbsent(position, transactionIndex));
+        }
+        lastWrites = List.of();
+        transactionIndex++;
     }
 
     /** Returns the highest number of consecutive transactions, up to the last one, that have not sent a position. */
@@ -35,10 +53,9 @@ final class WriteOrder {
         return unsentCounts.values().stream().reduce(0, Math::max);
     }
 
-    private int getRank(ShardPosition position) {
-        if (unsentCounts.getOrDefault(position, 0) >= MAX_UNSENT_COUNT) {
-            return 0;
-        }
-        return position.getTranslationState() == TranslationState.PENDING ? 1 : 2;
+    private long getRank(ShardPosition position) {
+        boolean pending = position.getTranslationState() == TranslationState.PENDING;
+        long index = firstUnsentIndexes.getOrDefault(position, pending ? transactionIndex - 1 : transactionIndex);
+        return 2 * index + (pending ? 0 : 1);
     }
 }

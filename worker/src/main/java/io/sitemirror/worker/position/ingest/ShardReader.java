@@ -182,6 +182,8 @@ public final class ShardReader {
         if (control) {
             claim.applyRecord(record);
         }
-        return control || !session.getShard().containsGroup(record.group());
+        return control
+                || record.group().equals(session.getStandbyGroup())
+                || !session.getShard().containsGroup(record.group());
     }
 }

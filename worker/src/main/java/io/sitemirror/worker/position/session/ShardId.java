@@ -15,6 +15,8 @@ public record ShardId(int index, int count) {
 
     private static final String NAME_PREFIX = TopicNames.INTERNAL_PREFIX + "positions.";
 
+    public static final String STANDBY_PREFIX = NAME_PREFIX + "standby.";
+
     public String getTransactionalId(int idIndex) {
         return NAME_PREFIX
                 + index
@@ -44,8 +46,17 @@ public record ShardId(int index, int count) {
 
     /** Returns the group that holds the {@link ShardClaim}. It is in this shard, and has the workers' ACL prefix. */
     public String findControlGroup() {
+        return findGroup(NAME_PREFIX);
+    }
+
+    /** Returns the group in this shard whose commit opens a transaction in advance. Its offset has no meaning. */
+    public String findStandbyGroup() {
+        return findGroup(STANDBY_PREFIX);
+    }
+
+    private String findGroup(String prefix) {
         return IntStream.iterate(0, suffix -> suffix + 1)
-                .mapToObj(suffix -> NAME_PREFIX + suffix)
+                .mapToObj(suffix -> prefix + suffix)
                 .filter(this::containsGroup)
                 .findFirst()
                 .orElseThrow();

@@ -31,6 +31,7 @@ public final class ShardSession {
     private final ShardContext context;
     private final ShardId shard;
     private final String controlGroup;
+    private final String standbyGroup;
     private final long ownerId;
     private final Consumer<KafkaException> onFailure;
     private boolean closed;
@@ -42,6 +43,7 @@ public final class ShardSession {
         this.ownerId = ownerId;
         this.onFailure = onFailure;
         controlGroup = shard.findControlGroup();
+        standbyGroup = shard.findStandbyGroup();
     }
 
     public ShardContext getContext() {
@@ -54,6 +56,10 @@ public final class ShardSession {
 
     public String getControlGroup() {
         return controlGroup;
+    }
+
+    public String getStandbyGroup() {
+        return standbyGroup;
     }
 
     public long getOwnerId() {

@@ -21,6 +21,6 @@ class TransactionTimeoutTest {
         assertThat(timeout.getValue()).hasSeconds(12);
 
         clock.advanceTime(Duration.ofSeconds(2));
-        assertThat(timeout.getValue()).hasMillis(1_500);
+        assertThat(timeout.getValue()).hasSeconds(6);
     }
 }
