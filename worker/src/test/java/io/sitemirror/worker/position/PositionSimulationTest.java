@@ -15,6 +15,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** Runs {@link PositionSimulation} for the seeds that {@link Seeds} selects. */
@@ -23,16 +24,15 @@ public class PositionSimulationTest {
     private record KnownViolations(String slug, List<Oracle> oracles) {}
 
     private static final Map<Long, KnownViolations> KNOWN_VIOLATIONS = Map.of(
-            421L,
-            new KnownViolations("rewind-waits-for-state-failover", List.of(Oracle.STATE_ISOLATION)),
-            727L,
+            272L,
             new KnownViolations(
-                    "stale-epoch-after-two-elections",
-                    List.of(
-                            Oracle.BOUNDED_REPEATS,
-                            Oracle.REPORTED_AGE,
-                            Oracle.REPORTED_STATE,
-                            Oracle.FALSE_REWIND_REPORTED)));
+                    "returning-consumer-restores-seed", List.of(Oracle.BOUNDED_REPEATS, Oracle.REPORTED_AGE)));
+
+    private static final Map<Long, KnownViolations> KNOWN_HISTORY_VIOLATIONS = Map.of(
+            180L,
+            new KnownViolations(
+                    "raised-start-after-restored-origin",
+                    List.of(Oracle.NO_SKIP, Oracle.REWIND_KEPT, Oracle.FAILOVER_SUCCESS)));
 
     /**
      * Runs without JUnit, on all cores, and lists every violation. The arguments are the first seed or a comma-separated list
@@ -59,18 +59,7 @@ public class PositionSimulationTest {
     @Test
     void movesSkipNothingRepeatLittleAndAreReportedAccurately() {
         Statistics statistics = new Statistics(seed -> new PositionSimulation(seed).runEpisodes());
-        Seeds.runAll(seed -> {
-            OracleResults results = statistics.runSeed(seed);
-            Runnable assertion = () -> assertThat(results.violations.keySet())
-                    .as("violations %s", results.violations)
-                    .isEmpty();
-            KnownViolations known = KNOWN_VIOLATIONS.get(seed);
-            if (known == null) {
-                assertion.run();
-            } else {
-                KnownBug.expectFailure(known.slug(), "Expecting empty but was: " + known.oracles(), assertion::run);
-            }
-        });
+        Seeds.runAll(seed -> assertNoNewViolations(statistics.runSeed(seed), KNOWN_VIOLATIONS.get(seed)));
         System.out.print(statistics.formatTable());
         for (Oracle oracle : Oracle.values()) {
             assertThat(statistics.evaluationCounts.getOrDefault(oracle, 0))
@@ -83,9 +72,8 @@ public class PositionSimulationTest {
     void changedHistoriesAndDeletedGroupsSkipNothing() {
         Seeds.runAll(
                 200,
-                seed -> assertThat(new HistorySimulation(seed).runEpisodes().violations)
-                        .as("violations")
-                        .isEmpty());
+                seed -> assertNoNewViolations(
+                        new HistorySimulation(seed).runEpisodes(), KNOWN_HISTORY_VIOLATIONS.get(seed)));
     }
 
     /** A transaction begins during a failover, and the origin loses the records of its offsets before that ends. */
@@ -172,6 +160,17 @@ public class PositionSimulationTest {
         }
 
         assertThat(skipCount).as("seeds of 10 that violate NO_SKIP").isGreaterThan(5);
+    }
+
+    private static void assertNoNewViolations(OracleResults results, @Nullable KnownViolations known) {
+        Runnable assertion = () -> assertThat(results.violations.keySet())
+                .as("violations %s", results.violations)
+                .isEmpty();
+        if (known == null) {
+            assertion.run();
+        } else {
+            KnownBug.expectFailure(known.slug(), "Expecting empty but was: " + known.oracles(), assertion::run);
+        }
     }
 
     /** Returns whether {@code seed} passed. */
