@@ -262,7 +262,7 @@ final class PositionMirror {
                 exports.forEach(export -> export.queueChanges(shard, changedPositions));
             }
         }
-        exports.forEach(ExportSession::sendUpdateIfDue);
+        ExportSession.sendDueUpdates(scheduler, exports, supervisor.isSaturated());
         if (!supervisor.isTickFinished()) {
             tickTimer.continueTick(this::runTick);
             return;

@@ -65,6 +65,7 @@ final class ShardSupervisor {
     private long previousTickDurationNanos;
     private @Nullable Duration offsetRetention;
     private boolean assigned;
+    private boolean saturated;
     private long firstAssignmentNanos;
 
     /** When this worker got its first assignment, or one of its shards last found that the site had restarted. */
@@ -127,7 +128,7 @@ final class ShardSupervisor {
     List<PositionShard> runTickSlice(Duration refreshInterval) {
         transactionScheduler.runTick();
         long startNanos = context.scheduler().getNanoTime();
-        boolean saturated = previousTickDurationNanos > LONG_TICK_NANOS;
+        saturated = previousTickDurationNanos > LONG_TICK_NANOS;
         List<PositionShard> shards = new ArrayList<>();
         if (dueTasks.isEmpty()) {
             dueTasks.addAll(tasks.values());
@@ -137,7 +138,7 @@ final class ShardSupervisor {
         }
         long deadlineNanos = context.scheduler().getNanoTime() + SLICE_NANOS;
         while (!dueTasks.isEmpty() && context.scheduler().getNanoTime() - deadlineNanos < 0) {
-            List<Task> batch = takeDueTasks(saturated);
+            List<Task> batch = takeDueTasks();
             List<PositionShard> batchShards =
                     batch.stream().map(task -> task.shard).toList();
             Duration retention = offsetRetention;
@@ -155,6 +156,11 @@ final class ShardSupervisor {
         return shards;
     }
 
+    /** Returns whether the current tick or the previous one is long. */
+    boolean isSaturated() {
+        return saturated;
+    }
+
     boolean isTickFinished() {
         return dueTasks.isEmpty();
     }
@@ -169,7 +175,7 @@ final class ShardSupervisor {
     }
 
     /** Returns the tasks that run together: one or, on a saturated thread, the largest, so that they take similar times. */
-    private List<Task> takeDueTasks(boolean saturated) {
+    private List<Task> takeDueTasks() {
         if (saturated) {
             dueTasks.sort(Comparator.comparingInt(task -> -task.shard.engine.countQueuedPositions()));
         }

@@ -112,6 +112,10 @@ public class Group {
         return table.readRow(index);
     }
 
+    public final List<Checkpoint> readCheckpoints(int index) {
+        return table.readCheckpoints(index);
+    }
+
     public final List<Position> readPositions() {
         List<Position> positions = new ArrayList<>(getPositionCount());
         for (int index = 0; index < getIndexLimit(); index++) {
@@ -212,8 +216,7 @@ public class Group {
      * @param firstImportExpected see {@link LogView#isFirstImportExpected}
      */
     public final List<Checkpoint> listExports(int index, boolean firstImportExpected) {
-        boolean mayBeDeleted = table.hasFlag(index, Flag.REMOVAL_UNCHECKED) && table.hasFlag(index, Flag.USED);
-        if (!settings.included() || mayBeDeleted || isWithheld(index, firstImportExpected)) {
+        if (!mayExport(index, firstImportExpected)) {
             return List.of();
         }
         List<Checkpoint> exports = new ArrayList<>(1);
@@ -223,6 +226,12 @@ public class Group {
             }
         }
         return exports;
+    }
+
+    /** Returns whether {@link #listExports} has this site's checkpoints. */
+    public final boolean mayExport(int index, boolean firstImportExpected) {
+        boolean mayBeDeleted = table.hasFlag(index, Flag.REMOVAL_UNCHECKED) && table.hasFlag(index, Flag.USED);
+        return settings.included() && !mayBeDeleted && !isWithheld(index, firstImportExpected);
     }
 
     /** Returns whether the checkpoints at {@code index} wait for the store, or for the lineage that the first import returns. */

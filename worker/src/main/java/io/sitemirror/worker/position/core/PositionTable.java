@@ -172,7 +172,7 @@ final class PositionTable {
         return position;
     }
 
-    private List<Checkpoint> readCheckpoints(int index) {
+    List<Checkpoint> readCheckpoints(int index) {
         int count = countCheckpoints(index);
         return switch (count) {
             case 0 -> List.of();

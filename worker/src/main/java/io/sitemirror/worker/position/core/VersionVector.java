@@ -37,6 +37,7 @@ public record VersionVector(Map<String, Long> counters) {
     }
 
     public VersionVector raiseCounter(String site, long counter) {
-        return join(new VersionVector(Map.of(site, counter)));
+        VersionVector raised = new VersionVector(Map.of(site.intern(), counter));
+        return counters.isEmpty() && counter > 0 ? raised : join(raised);
     }
 }

@@ -19,7 +19,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /**
  * Serves this worker's checkpoints to one worker of another site. It queues changed positions, not their values, and
@@ -141,16 +143,30 @@ public final class ExportSession implements ConnectionHandler, ExportTarget {
         return relayDue;
     }
 
-    /** Answers the pending poll if there are changes or the connection has been idle. */
-    public void sendUpdateIfDue() {
-        exports.keySet().removeIf(shard -> !shard.isRunning());
-        long nowNanos = clock.getNanoTime();
-        boolean idle = exports.values().stream().allMatch(ShardExport::isEmpty);
-        if (!pollPending
-                || !connection.isWritable()
-                || nowNanos - updateNanos < (idle ? IDLE_UPDATE_INTERVAL_NANOS : MIN_UPDATE_INTERVAL_NANOS)) {
-            return;
+    /** Answers the pending polls of those {@code sessions} that have changes or have been idle. Encoding only reads the shards. */
+    public static void sendDueUpdates(Scheduler scheduler, List<ExportSession> sessions, boolean parallel) {
+        List<ExportSession> dueSessions =
+                sessions.stream().filter(ExportSession::isUpdateDue).toList();
+        Map<ExportSession, byte[]> updates = new ConcurrentHashMap<>();
+        Consumer<ExportSession> encode = session -> updates.put(session, session.encodeUpdate());
+        if (parallel) {
+            scheduler.runInParallel(dueSessions, encode);
+        } else {
+            dueSessions.forEach(encode);
         }
+        dueSessions.forEach(session -> session.connection.send(Unpooled.wrappedBuffer(updates.get(session))));
+    }
+
+    private boolean isUpdateDue() {
+        exports.keySet().removeIf(shard -> !shard.isRunning());
+        boolean idle = exports.values().stream().allMatch(ShardExport::isEmpty);
+        return pollPending
+                && connection.isWritable()
+                && clock.getNanoTime() - updateNanos >= (idle ? IDLE_UPDATE_INTERVAL_NANOS : MIN_UPDATE_INTERVAL_NANOS);
+    }
+
+    private byte[] encodeUpdate() {
+        long nowNanos = clock.getNanoTime();
         resetObsoleteTables();
         BitSet completeShards = new BitSet();
         long completeNanos = nowNanos;
@@ -173,11 +189,10 @@ public final class ExportSession implements ConnectionHandler, ExportTarget {
         if (openCommitNanos != Long.MAX_VALUE) {
             update.setOpenCommitAfterMs(Math.floorDiv(openCommitNanos - pollNanos, 1_000_000L));
         }
-        connection.send(
-                Unpooled.wrappedBuffer(MessageCompression.compress(update.setSendTimeMs(clock.getCurrentTimeMillis())
-                        .setCompleteShards(ByteString.copyFrom(completeShards.toByteArray()))
-                        .setCompleteAfterMs(Math.floorDiv(completeNanos - pollNanos, 1_000_000L))
-                        .build())));
+        return MessageCompression.compress(update.setSendTimeMs(clock.getCurrentTimeMillis())
+                .setCompleteShards(ByteString.copyFrom(completeShards.toByteArray()))
+                .setCompleteAfterMs(Math.floorDiv(completeNanos - pollNanos, 1_000_000L))
+                .build());
     }
 
     private void changeSubscription(CheckpointRequest.Shards shards) throws IOException {

@@ -83,8 +83,8 @@ final class ConversionRunner {
         waits.keySet().forEach(table.positionsToConvert::add);
     }
 
-    /** Returns a time before the oldest commit that cannot be exported yet, or the maximum if there is none. */
-    long getOldestUnexportedNanos() {
+    /** Returns a time before the oldest commit that cannot be exported yet, or the maximum if there is none. Exports call it in parallel. */
+    synchronized long getOldestUnexportedNanos() {
         unstoredSinceNanos
                 .keySet()
                 .removeIf(position ->

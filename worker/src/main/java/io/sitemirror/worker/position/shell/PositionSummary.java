@@ -144,7 +144,11 @@ final class PositionSummary {
     /** Records whether a translation that is being confirmed stays below an unvalidated end of the copy. */
     private void setUnvalidated(TrackedPosition position, boolean unvalidated) {
         if (!unvalidated) {
-            sources.values().forEach(figures -> figures.unvalidatedSinceNanos.remove(position));
+            for (Figures figures : sources.values()) {
+                if (!figures.unvalidatedSinceNanos.isEmpty()) {
+                    figures.unvalidatedSinceNanos.remove(position);
+                }
+            }
             return;
         }
         for (String site : listSources(position)) {

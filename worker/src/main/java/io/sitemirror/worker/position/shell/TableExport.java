@@ -8,7 +8,6 @@ import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.position.core.Checkpoint;
 import io.sitemirror.worker.position.core.GroupFacts;
 import io.sitemirror.worker.position.core.Lineage;
-import io.sitemirror.worker.position.core.Position;
 import io.sitemirror.worker.position.core.Progress;
 import io.sitemirror.worker.position.core.Version;
 import io.sitemirror.worker.position.exchange.ExportTarget;
@@ -18,9 +17,8 @@ import io.sitemirror.worker.position.shell.VersionEntry.LegacyDetails;
 import io.sitemirror.worker.position.wire.CheckpointEncoder;
 import io.sitemirror.worker.position.wire.WireCheckpoint;
 import io.sitemirror.worker.proto.ReplicatedGroup;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.HashSet;
-import java.util.Iterator;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -39,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 final class TableExport implements ShardExport {
     private static final long ABANDON_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(1);
 
-    private final Set<TrackedPosition> queue = new LinkedHashSet<>();
+    private final ObjectLinkedOpenHashSet<TrackedPosition> queue = new ObjectLinkedOpenHashSet<>(1_024);
 
     /** The positions in which the target has sent an outdated checkpoint. */
     private final Set<TrackedPosition> returnedPositions = new HashSet<>();
@@ -135,11 +133,11 @@ final class TableExport implements ShardExport {
 
     @Override
     public boolean encodePositions(CheckpointEncoder encoder) {
-        for (Iterator<TrackedPosition> positions = queue.iterator(); positions.hasNext(); positions.remove()) {
+        while (!queue.isEmpty()) {
             if (encoder.isFull()) {
                 return false;
             }
-            TrackedPosition position = positions.next();
+            TrackedPosition position = queue.removeFirst();
             boolean returned = !returnedPositions.isEmpty() && returnedPositions.remove(position);
             if (position.isFactsEntry()) {
                 encodeFacts(position.group, encoder);
@@ -234,19 +232,17 @@ final class TableExport implements ShardExport {
         }
         MirrorScope scope = table.getScope();
         TrackedGroup group = tracked.group;
-        Position position = tracked.readPosition();
-        List<Checkpoint> exports = group.listExports(tracked.index, reachability.isFirstImportExpected());
-        for (Checkpoint checkpoint : position.checkpoints) {
+        for (Checkpoint checkpoint : group.readCheckpoints(tracked.index)) {
             String site = checkpoint.getSite();
             boolean sent = site.equals(scope.site())
-                    ? exports.contains(checkpoint)
+                    ? group.mayExport(tracked.index, reachability.isFirstImportExpected())
                     : site.equals(target.getSite())
                             ? returned
                             : relaying || !scope.configuredSites().contains(site);
             if (sent) {
                 LegacyDetails legacy = target.acceptsFacts()
                         ? LegacyDetails.NONE
-                        : LegacyConverter.deriveDetails(group, position, site);
+                        : LegacyConverter.deriveDetails(group, tracked.readPosition(), site);
                 Progress progress = checkpoint.progress();
                 addHistory(tracked.partition, progress.historyId(), encoder);
                 encoder.addCheckpoint(

@@ -107,6 +107,10 @@ public final class CheckpointDecoder {
         int[] transactionRows = update.getTransactionRowDeltasList().stream()
                 .mapToInt(columns.transactionRow::decode)
                 .toArray();
+        long[] historyIds = new long[detailRows.length];
+        for (CheckpointUpdate.HistoryId entry : update.getHistoryIdsList()) {
+            historyIds[entry.getMetadataIndex()] = entry.getId();
+        }
         int detailIndex = 0;
         int transactionIndex = 0;
         long transactionTimeMs = 0;
@@ -122,7 +126,9 @@ public final class CheckpointDecoder {
                 if (update.containsHistories(detailIndex)) {
                     history = HistoryCodec.decodeEntries(update.getHistoriesOrThrow(detailIndex));
                 }
-                ReceivedPosition detailed = decodeDetails(update, detailIndex++, columns, offset);
+                ReceivedPosition detailed =
+                        decodeDetails(update, detailIndex, columns, offset, historyIds[detailIndex]);
+                detailIndex++;
                 if (isNew) {
                     positions.add(detailed);
                 } else {
@@ -143,8 +149,8 @@ public final class CheckpointDecoder {
         return rows;
     }
 
-    private ReceivedPosition decodeDetails(CheckpointUpdate update, int index, DeltaColumns columns, long offset)
-            throws IOException {
+    private ReceivedPosition decodeDetails(
+            CheckpointUpdate update, int index, DeltaColumns columns, long offset, long historyId) throws IOException {
         Topic topic = topics.get(columns.topic.decode(update.getTopicIndexDeltas(index)));
         int partition = columns.partition.decode(update.getPartitionDeltas(index));
         checkField(partition >= 0, "partition");
@@ -158,7 +164,7 @@ public final class CheckpointDecoder {
                         versions.get(columns.version.decode(update.getGenerationIndexDeltas(index))),
                         new OriginPosition(topic.id(), update.getLeaderEpochs(index), offset),
                         metadata,
-                        update.getHistoryIdsOrDefault(index, 0),
+                        historyId,
                         0));
     }
 

@@ -7,10 +7,10 @@ import io.sitemirror.worker.proto.HistoryEntries;
 import io.sitemirror.worker.proto.ReplicatedGroup;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 import org.apache.kafka.common.Uuid;
 
 /** Encodes the checkpoints of one connection as {@link CheckpointUpdate}s; {@link CheckpointDecoder} is its inverse. */
@@ -35,7 +35,7 @@ public final class CheckpointEncoder {
     private final Map<String, SentGroup> groups = new HashMap<>();
     private final Map<TopicKey, Integer> topics = new HashMap<>();
     private final Map<WireVersion, Integer> versions = new HashMap<>();
-    private final Set<Long> sentHistoryIds = new HashSet<>();
+    private final LongSet sentHistoryIds = new LongOpenHashSet();
     private final Map<Long, HistoryEntries> unsentHistories = new HashMap<>();
     private CheckpointUpdate.Builder update = CheckpointUpdate.newBuilder().setReset(true);
     private DeltaColumns columns = new DeltaColumns();
@@ -131,8 +131,10 @@ public final class CheckpointEncoder {
             update.putLongMetadata(update.getMetadataCount(), checkpoint.metadata());
         }
         if (checkpoint.historyId() != 0) {
-            update.putHistoryIds(update.getMetadataCount(), checkpoint.historyId());
-            HistoryEntries chain = unsentHistories.remove(checkpoint.historyId());
+            update.addHistoryIds(CheckpointUpdate.HistoryId.newBuilder()
+                    .setMetadataIndex(update.getMetadataCount())
+                    .setId(checkpoint.historyId()));
+            HistoryEntries chain = unsentHistories.isEmpty() ? null : unsentHistories.remove(checkpoint.historyId());
             if (chain != null) {
                 update.putHistories(update.getMetadataCount(), chain);
                 textLength += chain.getSerializedSize();
