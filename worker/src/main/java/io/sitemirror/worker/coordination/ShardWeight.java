@@ -139,11 +139,9 @@ final class ShardWeight {
         if (delaysMs.size() > WINDOW_SAMPLE_COUNT) {
             delaysMs.removeLast();
         }
-        boolean takingOver = !hasElapsed(takeoverNanos, TAKEOVER_DURATION)
-                || context.capacityPercent().getAsInt() < WarmUp.FULL_CAPACITY_PERCENT;
-        long delayMs = takingOver
-                ? Math.max(sample.startDelayMs(), sample.totalDelayMs() - TAKEOVER_ALLOWANCE_MS)
-                : sample.totalDelayMs();
+        long delayMs = hasElapsed(takeoverNanos, TAKEOVER_DURATION)
+                ? sample.totalDelayMs()
+                : Math.max(sample.startDelayMs(), sample.totalDelayMs() - TAKEOVER_ALLOWANCE_MS);
         long limitMs = computeLimitMs();
         LOG.debug("Probe: {}, limit {} ms, excess {} ms, weight {}%", sample, limitMs, excessMs, percent);
         recordStall(isStall(delayMs));
@@ -176,13 +174,12 @@ final class ShardWeight {
         }
     }
 
-    /** Each move of shards costs time, so a worker that is far over its limit takes one large step. */
+    /** Each move of shards costs time, so the weight falls in one step. */
     private int chooseLowerPercent(long limitMs) {
         long recentDelayMs = computeMedianDelayMs(MIN_LATE_SAMPLE_COUNT);
-        if (recentDelayMs < 2 * limitMs && percent > MIN_MEMBER_PERCENT) {
-            return percent / 2;
-        }
-        return recentDelayMs >= SEVERE_DELAY_MS ? 0 : MIN_MEMBER_PERCENT;
+        boolean severe =
+                recentDelayMs >= SEVERE_DELAY_MS && (recentDelayMs >= 2 * limitMs || percent == MIN_MEMBER_PERCENT);
+        return severe ? 0 : MIN_MEMBER_PERCENT;
     }
 
     private void lowerWeight(int newPercent) {

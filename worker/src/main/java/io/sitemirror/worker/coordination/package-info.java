@@ -17,7 +17,7 @@
  * not cause endless rebalances. A worker that is cut off from a site which its peers reach gives up its shards.
  *
  * <p>Each worker measures how long work waits for its threads, and sends that in its heartbeats. One that is much slower
- * than its peers halves its share, or leaves the group unless it is the last member. See {@code ShardWeight}.
+ * than its peers keeps a quarter of its share, or leaves the group unless it is the last member. See {@code ShardWeight}.
  *
  * <p>Each worker follows every other site's assignment through two workers of that site. A cluster stores its own alias
  * and the first cluster ID that it sees for each other alias, and refuses a later mismatch.

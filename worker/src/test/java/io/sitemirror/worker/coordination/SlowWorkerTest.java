@@ -197,6 +197,21 @@ class SlowWorkerTest {
     }
 
     @Test
+    void slowWorkerHandsOverShardsAfterARestartOfAllWorkers() {
+        north.getRunningWorkers().forEach(worker -> worker.process().kill());
+        for (int index = 0; index < WORKER_COUNT; index++) {
+            north.startWorker(index, () -> 5);
+        }
+
+        runWorkers(15, this::getDelayWithOneSlowWorker);
+
+        assertThat(Collections.frequency(
+                        getAssignment().positionOwners(),
+                        north.getWorker(0).membership().getSelf()))
+                .isBetween(1, 6);
+    }
+
+    @Test
     void loadingNewShardsDoesNotHandThemOver() {
         north.getWorker(2).process().kill();
         deployment.waitUntilConverged();
