@@ -80,9 +80,14 @@ final class FetchAdmission {
         scheduleAdmission();
     }
 
-    /** Returns whether the throttle keeps a lagging stream from fetching. */
-    boolean isThrottled() {
-        return findNextQueue() != null && !throttle.allowsFetch(getReservedBytes());
+    /** Returns what a sender without fetched records is waiting for. */
+    SenderActivity.State getFetchState() {
+        if (findNextQueue() != null && !throttle.allowsFetch(getReservedBytes())) {
+            return SenderActivity.State.YIELDING_TO_POSITIONS;
+        }
+        return backlogFetches.isEmpty() && !blockingAccounts.isEmpty()
+                ? SenderActivity.State.WAITING_FOR_CREDIT
+                : SenderActivity.State.WAITING_FOR_FETCH;
     }
 
     /** Returns whether a lagging stream waits for its turn or for an account. */

@@ -16,7 +16,6 @@ import java.net.ProtocolException;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +45,7 @@ final class FrameSender {
     private final Connection connection;
     private final SenderActivity activity;
     private final Supplier<FeedEvent> heartbeatFactory;
-    private final BooleanSupplier isThrottled;
+    private final Supplier<State> fetchState;
     private final CompressionPolicy compression;
     private final BacklogEstimator backlog = new BacklogEstimator();
     private final LinkMeter link = new LinkMeter();
@@ -70,8 +69,8 @@ final class FrameSender {
             SourceContext context,
             Connection connection,
             Supplier<FeedEvent> heartbeatFactory,
-            BooleanSupplier isThrottled) {
-        this.isThrottled = isThrottled;
+            Supplier<State> fetchState) {
+        this.fetchState = fetchState;
         scheduler = context.scheduler();
         pipeline = new EncodingPipeline(scheduler, context.compressionExecutor());
         compression = new CompressionPolicy(
@@ -247,7 +246,7 @@ final class FrameSender {
             return State.WAITING_FOR_CREDIT;
         }
         if (backlog.getUnwrittenBytes() > 0) {
-            return isThrottled.getAsBoolean() ? State.YIELDING_TO_POSITIONS : State.WAITING_FOR_FETCH;
+            return fetchState.get();
         }
         return unsentBytes > 0 ? State.ENCODING : State.IDLE;
     }

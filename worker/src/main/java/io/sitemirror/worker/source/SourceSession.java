@@ -48,7 +48,7 @@ final class SourceSession {
         this.context = context;
         targetSite = connection.getPeerSite();
         admission = new FetchAdmission(context.scheduler());
-        sender = new FrameSender(context, connection, this::createHeartbeat, admission::isThrottled);
+        sender = new FrameSender(context, connection, this::createHeartbeat, admission::getFetchState);
         replicaCredit = new ReplicaCredit(sender::getWindowBytes, sender::getAvailableCredit);
         heartbeatTimer = context.scheduler().scheduleRepeatedly(HEARTBEAT_INTERVAL, () -> {
             updateThrottle();

@@ -23,7 +23,11 @@ final class InFlightLimit {
     private static final double SMOOTHING_NANOS = Duration.ofSeconds(4).toNanos();
 
     private double limit = MIN_COUNT;
-    private double baseLatencyNanos = Double.NaN;
+    private double meanLatencyNanos;
+
+    /** The mean latency of unloaded requests, or 0 before the first. */
+    private double baseLatencyNanos;
+
     private long decreaseNanos = Long.MIN_VALUE;
     private int inFlightCount;
 
@@ -46,16 +50,15 @@ final class InFlightLimit {
     /**
      * Adjusts the limit after a response.
      *
-     * @param startLimit the limit when the request started
+     * @param unloaded whether no more than the minimum limit was in flight with the request
      * @param backlogCount the request's size in full requests if further batches are waiting, otherwise 0
      */
-    void recordResponse(long startNanos, int startLimit, long nowNanos, double backlogCount) {
+    void recordResponse(long startNanos, boolean unloaded, long nowNanos, double backlogCount) {
         long latencyNanos = nowNanos - startNanos;
-        if (Double.isNaN(baseLatencyNanos)) {
-            baseLatencyNanos = latencyNanos;
-        } else if (startLimit == MIN_COUNT || latencyNanos < baseLatencyNanos) {
-            baseLatencyNanos += (latencyNanos - baseLatencyNanos) * Math.min(0.5, latencyNanos / SMOOTHING_NANOS);
-        }
+        meanLatencyNanos = addSample(meanLatencyNanos, latencyNanos);
+        // The base must stay a mean, because ordinary variation is often twice the minimum.
+        baseLatencyNanos =
+                Math.min(unloaded ? addSample(baseLatencyNanos, latencyNanos) : baseLatencyNanos, 2 * meanLatencyNanos);
         double toleratedNanos = Math.max(MIN_TOLERATED_NANOS, Math.min(2 * baseLatencyNanos, MAX_TOLERATED_NANOS));
         if (latencyNanos > toleratedNanos) {
             if (startNanos >= decreaseNanos) {
@@ -64,10 +67,16 @@ final class InFlightLimit {
             }
         } else if (backlogCount == 0) {
             limit -= 1 / limit;
-        } else if (latencyNanos <= 0.7 * toleratedNanos) {
-            // This doubles the limit per round trip.
-            limit += backlogCount;
+        } else if (latencyNanos <= 0.75 * toleratedNanos) {
+            // This triples the limit per round trip while there is no sign of a queue, and otherwise doubles it.
+            limit += latencyNanos <= baseLatencyNanos ? 2 * backlogCount : backlogCount;
         }
         limit = Math.max(MIN_COUNT, Math.min(limit, MAX_COUNT));
+    }
+
+    private static double addSample(double meanNanos, long latencyNanos) {
+        return meanNanos == 0
+                ? latencyNanos
+                : meanNanos + (latencyNanos - meanNanos) * Math.min(0.5, latencyNanos / SMOOTHING_NANOS);
     }
 }

@@ -32,6 +32,7 @@ final class RequestPlanner<T> {
         private final ArrayDeque<Batch<T>> batches = new ArrayDeque<>();
         private final InFlightLimit limit = new InFlightLimit();
         private long size;
+        private long inFlightSize;
 
         boolean hasRoom() {
             return limit.getInFlightCount() < limit.getLimit();
@@ -57,6 +58,9 @@ final class RequestPlanner<T> {
     private int connectionCount;
     private int inFlightCount;
     private int probeCount;
+
+    /** The size of the regular lane's overdue requests, which no limit counts. */
+    private long overdueSize;
 
     /** {@code onOverdue} runs when {@link #planRequest} may have a result although no request has ended. */
     RequestPlanner(Scheduler scheduler, SlowBrokerDetector detector, Runnable onOverdue) {
@@ -161,7 +165,7 @@ final class RequestPlanner<T> {
         private final IntSet brokerIds = new IntOpenHashSet();
         private final long startNanos = scheduler.getNanoTime();
         private final Lane lane;
-        private final int startLimit;
+        private boolean unloaded;
 
         /** The only suspects that a probe may wait for, or null for another request. */
         private final @Nullable IntSet probedIds;
@@ -174,11 +178,12 @@ final class RequestPlanner<T> {
         private Plan(Lane lane, @Nullable IntSet probedIds, int laneConnectionCount) {
             this.lane = lane;
             this.probedIds = probedIds;
-            startLimit = lane.limit.getLimit();
+
             // Requests grow once the limit exceeds the connections.
             maxSize = probedIds != null
                     ? FULL_REQUEST_SIZE
-                    : Math.max(FULL_REQUEST_SIZE, (long) FULL_REQUEST_SIZE * startLimit / laneConnectionCount);
+                    : Math.max(
+                            FULL_REQUEST_SIZE, (long) FULL_REQUEST_SIZE * lane.limit.getLimit() / laneConnectionCount);
             queueingNanos = startNanos - lane.batches.element().queuedNanos();
             if (probedIds == null) {
                 lane.limit.addRequest();
@@ -212,7 +217,7 @@ final class RequestPlanner<T> {
                     continue;
                 }
                 if (!tryAdd.test(batch.item())) {
-                    return;
+                    break;
                 }
                 batches.remove();
                 lane.size -= batch.size();
@@ -221,6 +226,8 @@ final class RequestPlanner<T> {
                     brokerIds.add(replicaId);
                 }
             }
+            lane.inFlightSize += probedIds == null ? size : 0;
+            unloaded = lane.inFlightSize + overdueSize <= (long) InFlightLimit.MIN_COUNT * FULL_REQUEST_SIZE;
         }
 
         /** Ends the request. {@code answered} is whether the broker has sent a produce response. */
@@ -232,8 +239,9 @@ final class RequestPlanner<T> {
             if (probedIds == null) {
                 boolean hasBacklog = answered && lane.size > 0 && size + lane.size > FULL_REQUEST_SIZE;
                 lane.limit.recordResponse(
-                        startNanos, startLimit, nowNanos, hasBacklog ? (double) maxSize / FULL_REQUEST_SIZE : 0);
+                        startNanos, unloaded, nowNanos, hasBacklog ? (double) maxSize / FULL_REQUEST_SIZE : 0);
             }
+            overdueSize -= countsTowardsLimit ? 0 : size;
             releaseLimit();
             inFlightCount--;
         }
@@ -247,6 +255,7 @@ final class RequestPlanner<T> {
             if (lane.equals(regularLane) && separatesSuspects()) {
                 // The request has turned out to have a suspect, and the regular lane's next batches have none.
                 releaseLimit();
+                overdueSize += size;
             }
         }
 
@@ -256,6 +265,7 @@ final class RequestPlanner<T> {
             } else if (countsTowardsLimit) {
                 countsTowardsLimit = false;
                 lane.limit.removeRequest();
+                lane.inFlightSize -= size;
             }
         }
     }

@@ -70,7 +70,8 @@ class RequestPlannerTest {
     @ParameterizedTest
     @ValueSource(ints = {100, 600, 2000})
     void bytesInFlightFollowTheLatencyOfTheOnlyLeader(int latencyMs) {
-        latencyMsByBroker = brokerId -> random.nextInt(latencyMs * 2 / 3, latencyMs * 11 / 10);
+        // An epoch query and the phase of the followers' fetches vary the latency.
+        latencyMsByBroker = brokerId -> brokerId == 0 ? latencyMs * (random.nextInt(4) == 0 ? 5L : 10L) / 10 : 0;
         startPartitions(70, 1, BULK_SIZE, 0);
         advanceMillis(8L * latencyMs);
 
