@@ -92,6 +92,11 @@ final class FeedSession implements PayloadReader.Handler {
                 FeedRequest.StreamCredit.newBuilder().setStreamId(streamId).setReleasedBytes(releasedBytes));
     }
 
+    /** Adds the stream to the next request. */
+    void reportBlockedStream(long streamId) {
+        request.addBlockedStreamIds(streamId);
+    }
+
     void handleFrame(ByteBuf frame) throws IOException {
         hasReceivedFrame = true;
         Rows payload = decoder.decodeFrame(frame);

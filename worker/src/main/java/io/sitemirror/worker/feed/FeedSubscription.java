@@ -10,6 +10,9 @@ public interface FeedSubscription extends Cancellable {
      */
     void releaseCredit(int size);
 
+    /** Tells the server that no append is pending for the held blocks, so that they do not count against the partition's brokers. */
+    default void reportBlocked() {}
+
     /**
      * Returns the latest scheduler time at which the listener was known to have received everything readable at the
      * origin; the time of subscribing if that has not happened yet.

@@ -48,6 +48,7 @@ sealed class InboundStream implements FeedSubscription permits InboundCopyStream
     private long sessionCredit;
 
     private long unreportedCredit;
+    private boolean blockedReported;
     private AppliedSettings appliedSettings = AppliedSettings.NONE;
 
     InboundStream(
@@ -81,7 +82,16 @@ sealed class InboundStream implements FeedSubscription permits InboundCopyStream
             if (unreportedCredit >= FeedProtocol.STREAM_CREDIT_STEP) {
                 session.reportStreamCredit(streamId, unreportedCredit);
                 unreportedCredit = 0;
+                blockedReported = false;
             }
+        }
+    }
+
+    @Override
+    public void reportBlocked() {
+        if (session != null && sessionCredit > 0 && !blockedReported) {
+            blockedReported = true;
+            session.reportBlockedStream(streamId);
         }
     }
 
@@ -164,6 +174,7 @@ sealed class InboundStream implements FeedSubscription permits InboundCopyStream
             session.removeStream(streamId, sessionCredit);
             session = null;
             current = false;
+            blockedReported = false;
             sessionCredit = 0;
             unreportedCredit = 0;
         }

@@ -436,6 +436,13 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
         return subscription != null && topicId.equals(subscribedTopicId);
     }
 
+    /** See {@link FeedSubscription#reportBlocked}. */
+    void reportBlocked() {
+        if (subscription != null) {
+            subscription.reportBlocked();
+        }
+    }
+
     /** Ends the subscription and keeps the entries. */
     void unsubscribe() {
         if (subscription != null) {

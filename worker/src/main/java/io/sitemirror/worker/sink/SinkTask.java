@@ -225,6 +225,9 @@ final class SinkTask {
                 long size = partition.isStalled(nowNanos) ? partition.getQueue().getSize() : 0;
                 if (stalledSize + size <= MAX_STALLED_SIZE) {
                     stalledSize += size;
+                    if (size > 0) {
+                        partition.getQueue().reportBlocked();
+                    }
                     continue;
                 }
                 partition.trimQueue();

@@ -123,6 +123,10 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
 
     private long releaseNanos;
     private long expectedFetchBytes;
+
+    /** The target keeps the stream's credit without appending, possibly for good. That says nothing about its brokers. */
+    private boolean blocked;
+
     private int priority;
 
     /** Neither the last fetch nor a later lookup has shown the cursor to be at the end of the log, or nearly so. */
@@ -320,7 +324,10 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
     }
 
     void releaseCredit(long credit) {
+        // Live records that exceed what a slow broker appends become a backlog, whose next fetch needs admission.
+        lagging |= state == State.WAITING_FOR_CREDIT && findSaturatedAccount() != null;
         unreleasedCredit -= credit;
+        blocked = false;
         long nowNanos = context.scheduler().getNanoTime();
         releasedBacklogCredit = lagging && releasedBacklogCredit > 0
                 ? (long) (releasedBacklogCredit * Math.exp((releaseNanos - nowNanos) / 1e9))
@@ -329,6 +336,11 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
         releaseNanos = nowNanos;
         updateReplicaShare();
         requestFetchIfAllowed();
+    }
+
+    void markBlocked() {
+        blocked = true;
+        updateReplicaShare();
     }
 
     ReplicaCredit.@Nullable Account findSaturatedAccount() {
@@ -427,6 +439,7 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
         setExpectedFetchBytes(0);
         admission.onFetched(this, size);
         if (lagging || !hasCredit()) {
+
             pauseFetching();
         }
     }
@@ -540,8 +553,11 @@ final class OutboundStream implements ValidatingCursor.Listener, CopyReader.List
 
     private void updateReplicaShare() {
         // A target may have released up to one step without reporting it.
-        replicaShare.setCredit(Math.max(0, unreleasedCredit - FeedProtocol.STREAM_CREDIT_STEP)
-                + admission.estimateCredit(buffer.getSize() + expectedFetchBytes));
+        replicaShare.setCredit(
+                blocked
+                        ? 0
+                        : Math.max(0, unreleasedCredit - FeedProtocol.STREAM_CREDIT_STEP)
+                                + admission.estimateCredit(buffer.getSize() + expectedFetchBytes));
     }
 
     private void requestFetchIfAllowed() {

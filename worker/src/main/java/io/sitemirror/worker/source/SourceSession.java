@@ -75,6 +75,12 @@ final class SourceSession {
                 stream.releaseCredit(credit.getReleasedBytes());
             }
         }
+        for (long streamId : request.getBlockedStreamIdsList()) {
+            OutboundStream stream = streams.get(streamId);
+            if (stream != null) {
+                stream.markBlocked();
+            }
+        }
         // This also admits the streams for which the released credit has made room.
         updateThrottle();
         Map<String, Integer> priorities = new HashMap<>();

@@ -87,6 +87,50 @@ class SlowBrokerCreditTest {
     }
 
     @Test
+    void blockedPartitionsDoNotStopTheOthersOfTheirBrokers() {
+        lane.createExportedTopic("orders", PARTITION_COUNT);
+        List<Subscriber> subscribers = subscribeAll(9);
+        List<Subscriber> blocked = subscribers.subList(0, 2);
+        for (Subscriber subscriber : blocked) {
+            subscriber.blocked = true;
+            subscriber.replicaIds = new int[] {0, 1, 2};
+        }
+        for (Subscriber subscriber : blocked) {
+            lane.appendRecords("orders", subscriber.partition.partition(), 4000, VALUE);
+            lane.advanceMillis(3000);
+            subscriber.subscription.reportBlocked();
+        }
+        assertThat(sumHeldCredit(blocked)).isGreaterThan(FeedProtocol.MAX_WINDOW_BYTES * 4L / 5);
+
+        appendToAllPartitions(RECORD_COUNT);
+        lane.advanceMillis(20_000);
+
+        assertThat(countRecords(subscribers.subList(2, PARTITION_COUNT)))
+                .isEqualTo((PARTITION_COUNT - 2) * RECORD_COUNT);
+    }
+
+    @Test
+    void liveRecordsAboveTheCapacityOfABrokerLeaveCreditToOthers() {
+        lane.createExportedTopic("orders", PARTITION_COUNT);
+        List<Subscriber> subscribers = subscribeAll(9);
+        subscribers.forEach(subscriber ->
+                subscriber.blocked = Arrays.stream(subscriber.replicaIds).anyMatch(id -> id == 0));
+        List<Subscriber> slow =
+                subscribers.stream().filter(subscriber -> subscriber.blocked).toList();
+
+        for (int round = 0; round < 300; round++) {
+            appendToAllPartitions(1);
+            lane.advanceMillis(200);
+            // The broker serves one partition every other round, and at most 1 MB of it.
+            Subscriber served = slow.get(round / 2 % slow.size());
+            int batchCredit = Math.min(served.heldCredit, 500_000);
+            served.heldCredit -= batchCredit;
+            served.subscription.releaseCredit(batchCredit);
+            assertThat(sumHeldCredit(slow)).isLessThan(FeedProtocol.MAX_WINDOW_BYTES * 9L / 10);
+        }
+    }
+
+    @Test
     void brokersWithAllPartitionsGetTheWholeWindow() {
         List<Subscriber> subscribers = subscribeToBacklog(3);
         subscribers.forEach(subscriber -> subscriber.blocked = true);
