@@ -19,6 +19,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.OutOfOrderSequenceException;
 import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 
@@ -59,8 +60,8 @@ final class FencedPartition {
     /** {@code values} includes the changes that are not durable yet. */
     private record Owning(Map<ByteString, ByteString> values) implements Phase {}
 
-    /** {@code endRevision} was current when the batch was built. */
-    private record Attempt(WriterHeader header, Map<ByteString, Long> revisions, long endRevision) {}
+    /** {@code endRevision} was current when the batch was built, and {@code changeCount} keys had changes. */
+    private record Attempt(WriterHeader header, Map<ByteString, Long> revisions, long endRevision, int changeCount) {}
 
     /** The keys to write with the revision of their last change, in ascending order of revisions. */
     private final Map<ByteString, Long> changedKeys = new LinkedHashMap<>();
@@ -71,6 +72,10 @@ final class FencedPartition {
     private final Runnable onStored;
     private Phase phase;
     private @Nullable Attempt attempt;
+
+    /** The first attempt at {@link #readOffset} that the leader has appended. It can be read after later ones were sent. */
+    private @Nullable Attempt appendedAttempt;
+
     private @Nullable KafkaException failure;
 
     /** Counts the partition's owners, and determines the producer ID and epoch. */
@@ -85,9 +90,6 @@ final class FencedPartition {
     private long progressNanos;
     private boolean producersKnown;
     private boolean caughtUp;
-
-    /** Whether the attempt has all changes up to its end revision. */
-    private boolean attemptComplete;
 
     /** {@code claimKey} never has a value. {@code onStored} runs after each batch that has become durable. */
     FencedPartition(
@@ -170,10 +172,12 @@ final class FencedPartition {
             return;
         }
         Attempt next = new Attempt(
-                new WriterHeader(session.getOwnerId(), attemptCount++, readOffset), new LinkedHashMap<>(), revision);
+                new WriterHeader(session.getOwnerId(), attemptCount++, readOffset),
+                new LinkedHashMap<>(),
+                revision,
+                changedKeys.size());
         attempt = next;
         ProduceBatch batch = buildBatch(next);
-        attemptComplete = next.revisions().size() == changedKeys.size();
         Runnable retry = () -> {
             if (attempt != null && attempt.header().equals(next.header())) {
                 attempt = null;
@@ -185,10 +189,18 @@ final class FencedPartition {
                 .appendBatch(
                         partition,
                         batch,
-                        session.guardTask(() -> session.scheduleTask(READ_TIMEOUT, retry)),
+                        session.guardTask(() -> {
+                            if (appendedAttempt == null && next.header().expectedOffset() == readOffset) {
+                                appendedAttempt = next;
+                            }
+                            session.scheduleTask(READ_TIMEOUT, retry);
+                        }),
                         session.guardCallback(error -> {
-                            failure = error;
-                            session.scheduleTask(backoff.nextDelay(), retry);
+                            // The leader then still has the appended batch, and waits for a follower.
+                            boolean replicating =
+                                    appendedAttempt != null && error instanceof OutOfOrderSequenceException;
+                            failure = replicating ? null : error;
+                            session.scheduleTask(replicating ? READ_TIMEOUT : backoff.nextDelay(), retry);
                         }));
     }
 
@@ -237,6 +249,9 @@ final class FencedPartition {
         if (attempt != null && attempt.header().expectedOffset() < readOffset) {
             attempt = null;
         }
+        if (appendedAttempt != null && appendedAttempt.header().expectedOffset() < readOffset) {
+            appendedAttempt = null;
+        }
         sendChanges();
     }
 
@@ -273,9 +288,10 @@ final class FencedPartition {
         progressNanos = session.getNanoTime();
         failure = null;
         backoff.reset();
-        if (attempt != null && attempt.header().equals(header)) {
-            attempt.revisions().forEach(changedKeys::remove);
-            durableRevision = attemptComplete ? attempt.endRevision() : durableRevision;
+        Attempt read = appendedAttempt != null && appendedAttempt.header().equals(header) ? appendedAttempt : attempt;
+        if (read != null && read.header().equals(header)) {
+            read.revisions().forEach(changedKeys::remove);
+            durableRevision = read.revisions().size() == read.changeCount() ? read.endRevision() : durableRevision;
         }
         if (phase instanceof Claiming claiming) {
             Content content = claiming.records().getContent(batch.baseOffset());
