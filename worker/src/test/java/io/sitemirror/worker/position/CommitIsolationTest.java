@@ -127,6 +127,16 @@ class CommitIsolationTest extends CommitScenario {
         assertThat(east.fetchPosition(GROUP, ORIGIN)).isGreaterThan(224);
     }
 
+    @Test
+    void commitsWhileEveryWriteExceedsTheUsualTransactionTimeout() {
+        east.cluster.setReplicationDelay(Duration.ofMillis(6_500));
+
+        north.commitPosition(GROUP, ORIGIN, 110);
+        mesh.advanceSeconds(180);
+
+        assertThat(east.fetchPosition(GROUP, ORIGIN)).isEqualTo(110);
+    }
+
     /** The worker's recent steps, which may be those of other brokers, make each step look stalled. */
     @Test
     void keepsItsTransactionsWhenTheOffsetsPartitionBecomesSlow() {

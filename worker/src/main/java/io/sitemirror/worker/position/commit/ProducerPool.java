@@ -131,6 +131,7 @@ public final class ProducerPool {
     ShardProducer findReadyProducer() {
         ShardProducer preferred = selectedIndexes.isEmpty() ? null : getProducer(selectedIndexes.get(0));
         if (isRotating()) {
+            updateTimeouts(null, null);
             ShardProducer next = findNextProducer(null);
             current = next == null ? current : next;
         } else if (preferred != null && preferred.findIdentity() != null) {
@@ -144,7 +145,7 @@ public final class ProducerPool {
     }
 
     /** Gives the IDs of a rotation their transaction timeout, unless they are {@code running} or on {@code standby}. */
-    void updateTimeouts(ShardProducer running, @Nullable ShardProducer standby) {
+    void updateTimeouts(@Nullable ShardProducer running, @Nullable ShardProducer standby) {
         if (isRotating()) {
             streamSelectedProducers()
                     .filter(producer -> !producer.equals(running) && !producer.equals(standby))
@@ -245,8 +246,7 @@ public final class ProducerPool {
                 && findNextProducer(stalled) != null) {
             stalled.renewEpochWithoutClaim();
         } else if (elapsedNanos < MAX_STALL_NANOS || (decided && stall.probeNanos < 0) || !isStalled(stepNanos)) {
-            // No other transaction can begin before the claim is written, and the marker precedes that on a slow
-            // broker.
+            // No other transaction can begin before the claim is written, which follows the marker on a slow broker.
             return false;
         }
         abandonedStalls.removeIf(other -> other.producer.equals(stalled));
@@ -316,7 +316,7 @@ public final class ProducerPool {
                 .filter(producer -> !producer.equals(running)
                         && !ranking.isExcluded(producer.getIdIndex())
                         && producer.findIdentity() != null
-                        && producer.getTimeout().compareTo(TransactionTimeout.MIN_STANDBY_TIMEOUT) >= 0)
+                        && producer.getTimeout().equals(TransactionTimeout.MAX_TIMEOUT))
                 .min(Comparator.<ShardProducer, Boolean>comparing(
                                 producer -> !selectedIndexes.contains(producer.getIdIndex()))
                         .thenComparingLong(ShardProducer::getUseNanos))
@@ -329,7 +329,7 @@ public final class ProducerPool {
 
     private Duration getTransactionTimeout(int idIndex) {
         boolean spare = selectedIndexes.indexOf(idIndex) > 0 && (current == null || current.getIdIndex() != idIndex);
-        return isRotating() || spare ? transactionTimeout.getStandbyValue() : transactionTimeout.getValue();
+        return isRotating() || spare ? TransactionTimeout.MAX_TIMEOUT : transactionTimeout.getValue();
     }
 
     private boolean isInitializing(int idIndex) {

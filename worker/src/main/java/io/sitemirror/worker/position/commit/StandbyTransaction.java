@@ -73,16 +73,20 @@ final class StandbyTransaction {
             return;
         }
         if (isOpen()) {
-            discardIfOlder(timeoutNanos);
+            if (getAgeNanos() > timeoutNanos) {
+                abortExpiringTransaction();
+            }
         } else if (context.producers().isStalled(stepNanos)
                 && context.producers().tryReplaceProducer(producer, stepNanos, false)) {
             discardTransaction();
         }
     }
 
-    /** Discards the open transaction if offsets that arrive from now on could not be committed before it expires. */
+    /** Discards the open transaction once it has been unused for a third of its timeout. */
     void recordIdleTick() {
-        discardIfOlder(timeoutNanos * 2 / 3);
+        if (getAgeNanos() > timeoutNanos / 3) {
+            abortExpiringTransaction();
+        }
     }
 
     void discardTransaction() {
@@ -146,12 +150,14 @@ final class StandbyTransaction {
                 .startRequests(startNanos + timeoutNanos, -1);
     }
 
-    private void discardIfOlder(long maxAgeNanos) {
-        if (session.getNanoTime() - startNanos > maxAgeNanos) {
-            // The coordinator would abort it soon in any case, so a claim would prevent no marker.
-            producer.renewEpochWithoutClaim();
-            discardTransaction();
-        }
+    private long getAgeNanos() {
+        return session.getNanoTime() - startNanos;
+    }
+
+    /** The coordinator would abort it soon in any case, so a claim would prevent no marker. */
+    private void abortExpiringTransaction() {
+        producer.renewEpochWithoutClaim();
+        discarded = true;
     }
 
     private void applyResults(List<Map<TopicPartition, KafkaException>> rejectionsByRequest) {

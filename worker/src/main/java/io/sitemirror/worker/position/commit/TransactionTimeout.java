@@ -16,9 +16,8 @@ final class TransactionTimeout {
      */
     private static final Duration MIN_TIMEOUT = Duration.ofSeconds(6);
 
-    static final Duration MIN_STANDBY_TIMEOUT = Duration.ofSeconds(12);
-
-    private static final Duration MAX_TIMEOUT = Duration.ofSeconds(24);
+    /** Also the timeout of a transaction that is opened in advance, and so stays open while its predecessor runs. */
+    static final Duration MAX_TIMEOUT = Duration.ofSeconds(24);
 
     /** The first transactions can take seconds: they may follow a restart of the brokers, or have the first commits of all groups. */
     private static final Duration INITIAL_TIMEOUT = Duration.ofSeconds(12);
@@ -41,12 +40,6 @@ final class TransactionTimeout {
             timeout.reset();
         }
         return timeout.getDelay();
-    }
-
-    /** Returns the timeout for a transaction that is opened in advance, and so stays open while its predecessor runs. */
-    Duration getStandbyValue() {
-        Duration value = getValue();
-        return value.compareTo(MIN_STANDBY_TIMEOUT) > 0 ? value : MIN_STANDBY_TIMEOUT;
     }
 
     /** Records for how long a transaction was open, whatever its outcome. */

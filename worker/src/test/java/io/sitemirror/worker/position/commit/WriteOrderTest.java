@@ -64,4 +64,19 @@ class WriteOrderTest {
         order.recordUnsent(List.of(unsent.position(), latest.position()));
         assertThat(order.sortWrites(writes)).containsExactly(unsent, pending, latest);
     }
+
+    @Test
+    void unsentPositionKeepsItsRankDuringALookup() {
+        Write pending = new Write("pending", TranslationState.PENDING);
+        Write other = new Write("other", TranslationState.CLAMPED);
+        WriteOrder order = new WriteOrder();
+        order.recordUnsent(List.of(pending.position()));
+
+        for (int count = 0; count < 3; count++) {
+            order.sortWrites(List.of(other));
+            order.recordUnsent(List.of(other.position()));
+        }
+
+        assertThat(order.sortWrites(List.of(other, pending))).containsExactly(pending, other);
+    }
 }
