@@ -111,6 +111,10 @@ final class GroupMember {
         return state == State.STABLE;
     }
 
+    boolean isWithdrawn() {
+        return state == State.WITHDRAWN;
+    }
+
     /** Returns whether this worker gets no shards, because its configuration file differs from the active workers'. */
     boolean isStandby() {
         return standbyWorkers.contains(context.self());

@@ -11,7 +11,8 @@ import java.util.stream.Stream;
 
 /**
  * Gives the failure detector the group's members while this worker waits for an assignment. A rebalance would otherwise wait for
- * the session timeout of a failed member that is in no running worker's assignment.
+ * the session timeout of a failed member that is in no running worker's assignment. A withdrawn worker learns from the same list
+ * that it has to join an empty group, although it may be too slow to count the coordinator as reachable.
  */
 final class MemberLookup {
     private static final int INTERVAL_TICKS = 2;
@@ -31,7 +32,7 @@ final class MemberLookup {
     void onTick() {
         if (!isWaiting()) {
             waitingTicks = 0;
-        } else if (member.isCoordinatorReachable() && ++waitingTicks % INTERVAL_TICKS == 0) {
+        } else if ((member.isCoordinatorReachable() || member.isWithdrawn()) && ++waitingTicks % INTERVAL_TICKS == 0) {
             protocol.listMembers(this::applyInstanceIds, failure -> {});
         }
     }

@@ -27,6 +27,9 @@ final class ShardWeight {
     private static final int WINDOW_SAMPLE_COUNT = 12;
     private static final int LIMIT_PER_PEER_DELAY = 3;
 
+    /** A single peer is a noisier reference, and would have to carry most of the load. */
+    private static final int LIMIT_PER_SINGLE_PEER_DELAY = 4;
+
     /** With less, even a slow worker keeps up. */
     private static final long MIN_LIMIT_MS = 40;
 
@@ -154,7 +157,7 @@ final class ShardWeight {
             keepingUpSinceNanos = context.scheduler().getNanoTime();
         }
         if (excessMs == FALL_EXCESS_MS
-                && computeTypicalDelayMs() > 2 * findPeerDelayMs().orElse(0)) {
+                && computeTypicalDelayMs() > findRelativeLimitMs().orElse(0)) {
             lowerWeight(chooseLowerPercent(limitMs));
         } else if (percent < FULL_PERCENT && hasElapsed(keepingUpSinceNanos, riseDelay)) {
             lastChangeWasRise = true;
@@ -199,22 +202,22 @@ final class ShardWeight {
     /** A worker that is late and hears none of its peers is the one at fault. */
     private boolean hasReference() {
         return hasPeers
-                && (findPeerDelayMs().isPresent() || peerHeartbeats.get().isEmpty());
+                && (findRelativeLimitMs().isPresent() || peerHeartbeats.get().isEmpty());
     }
 
     private long computeLimitMs() {
-        OptionalLong peerDelayMs = findPeerDelayMs();
-        return peerDelayMs.isPresent()
-                ? Math.max(MIN_LIMIT_MS, LIMIT_PER_PEER_DELAY * peerDelayMs.getAsLong())
-                : ABSOLUTE_LIMIT_MS;
+        return Math.max(MIN_LIMIT_MS, findRelativeLimitMs().orElse(ABSOLUTE_LIMIT_MS));
     }
 
     /** Omits the peers that are earlier in their warm-up, because they have less load. */
-    private OptionalLong findPeerDelayMs() {
+    private OptionalLong findRelativeLimitMs() {
         int capacityPercent = context.capacityPercent().getAsInt();
-        return findUpperMedian(peerHeartbeats.get().stream()
+        List<Long> peerDelaysMs = peerHeartbeats.get().stream()
                 .filter(heartbeat -> heartbeat.hasDelayMs() && heartbeat.getCapacityPercent() >= capacityPercent)
-                .mapToLong(heartbeat -> Integer.toUnsignedLong(heartbeat.getDelayMs())));
+                .map(heartbeat -> Integer.toUnsignedLong(heartbeat.getDelayMs()))
+                .toList();
+        int factor = peerDelaysMs.size() == 1 ? LIMIT_PER_SINGLE_PEER_DELAY : LIMIT_PER_PEER_DELAY;
+        return findUpperMedian(peerDelaysMs.stream().mapToLong(delayMs -> factor * delayMs));
     }
 
     /** The median ignores single garbage collections. The mean counts if long pauses leave most probes on time. */

@@ -135,6 +135,18 @@ class SlowWorkerTest {
         assertThat(north.getAssignment()).isEqualTo(alone);
     }
 
+    @Test
+    void repeatedlyPausedWorkerTakesAllShardsWhenItsPeersFail() {
+        runPauseCycles(slowWorker.process(), 1_200, 50, 10);
+
+        north.getWorker(1).process().kill();
+        north.getWorker(2).process().kill();
+        runPauseCycles(slowWorker.process(), 1_200, 50, 12);
+
+        assertThat(north.getAssignment().workers())
+                .containsExactly(slowWorker.membership().getSelf());
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {BUSY_DELAY_MS, SLOW_DELAY_MS, STARVED_DELAY_MS})
     void equallyOverloadedWorkersKeepTheirShards(int meanDelayMs) {

@@ -141,7 +141,11 @@ public final class BrokerGroupProtocol implements GroupProtocol {
                             .map(DescribedGroupMember::groupInstanceId)
                             .filter(Objects::nonNull)
                             .toList();
-                    completeRequest(Errors.forCode(group.errorCode()), () -> onSuccess.accept(instanceIds), onFailure);
+                    Errors error = Errors.forCode(group.errorCode());
+                    completeRequest(
+                            error == Errors.GROUP_ID_NOT_FOUND ? Errors.NONE : error,
+                            () -> onSuccess.accept(instanceIds),
+                            onFailure);
                 },
                 onFailure);
     }

@@ -62,6 +62,13 @@ class BrokerGroupProtocolIT {
         assertThatThrownBy(() -> sendHeartbeat(member)).hasCauseInstanceOf(UnknownMemberIdException.class);
     }
 
+    @Test
+    void unknownGroupHasNoMembers() {
+        await().atMost(Duration.ofMinutes(1))
+                .ignoreExceptionsMatching(e -> e.getCause() instanceof RetriableException)
+                .until(() -> this.<List<String>>sendRequest(protocol::listMembers), List::isEmpty);
+    }
+
     /** Retries while a new cluster creates and loads {@code __consumer_offsets}. */
     private JoinResult joinGroup(String memberId, int metadata) {
         return await().atMost(Duration.ofMinutes(1))
