@@ -85,6 +85,20 @@ class NettyTransportTest extends TransportFixture {
     }
 
     @Test
+    void isIdleOnlyWhileNoMessageWaitsForTheBudget() throws Exception {
+        Node north = startNode("north", TLS + LINK);
+        Client client = new Client(north, startNode("harbor", TLS));
+        client.exchangeBytes(createMessage(1));
+
+        client.sendBytes(createMessage(Connection.MAX_MESSAGE_SIZE));
+        assertThat(executor.submit(client.connection::getIdleNanos).get()).isZero();
+
+        setLease(north, 48_000_000);
+        client.receiveBytes();
+        assertThat(executor.submit(client.connection::getIdleNanos).get()).isPositive();
+    }
+
+    @Test
     void resumesABulkSenderAndClosesAfterItsLastMessage() throws Exception {
         Node harbor = startNode("harbor", TLS);
         harbor.transport().listen(Service.RECORDS, executor, connection -> new ConnectionHandler() {
