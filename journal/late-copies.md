@@ -38,7 +38,7 @@ Its consumers could only pass late records, so a file with any route keeps the r
 | 4 | The passed records were reported, and not appended. The peer has no ID that proves a start. |
 | 4 | A compacted topic, and so no late records, with a restore that reuses leader epochs. Two misses were reported and one was not. In the fourth, a copy skipped a record after two restores. |
 
-An earlier state of the code had another skip after two restores, in a topic without compaction, where the copy's own search had chosen too late a point of divergence. Neither skip is traced.
+An earlier state of the code had another skip after two restores, in a topic without compaction, where the copy's own search had chosen too late a point of divergence. That one is not traced; [the other](bugs/reused-history-id.md) is fixed.
 
 On new seeds, 2 of 8,000 ordinary ones failed (403043, 403808), both with a reported miss, and 6 more missed P8 without IDs. Of 1,000 with unanswered gaps, 7 reported passed records instead of appending them.
 Of 1,000 with repeated unclean elections, 10 missed P8 without IDs, and seed 500514 repeated a late tail that had returned to the origin. The records after the return are now compared with the held ones.

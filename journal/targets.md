@@ -104,7 +104,7 @@ The state of the targets for release 0.3.0. Bold results miss their target. A fi
 | Independent tests find no new bug | **54 found**: 24 in 0.3.0, and 30 in tests of the fixes. 40 are fixed, one of them in part. **14 are open**: three skip records or leave wrong data, and three are regressions that repeat or retain records. |
 | A copy gets the records of a gap that it has passed | **No.** [The attempt](late-copies.md) was undone. **Three of 1,500 seeds miss records without a report.** |
 | Each fix has an independent test | **Not the fixes of truncations, nor the last two changes**: a gateway member's start in each generation, and no reset passing a former topic. |
-| Each open bug has a test that is expected to fail | **Not** the skip of seed 311, the wait of a planned move for an unrelated transaction, and three rows that [the review](test-change-review-after-0.3.0.md) names. |
+| Each open bug has a test that is expected to fail | **Not** the wait of a planned move for an unrelated transaction, and three rows that [the review](test-change-review-after-0.3.0.md) names. |
 | Positions cost no more than in 0.3.0 | **8.4 to 9.5 s of CPU per 30 s instead of 3.2 to 3.5 s** at 16,000 positions/s, and **450 instead of 350 bytes** each |
 | `upgrade-test` from `35f0e04a` | Every exercised promise held; P8 was not exercised. |
 | `.ci/run` within 25 minutes | It passed in **30 minutes**, partly beside other runs. |

@@ -95,6 +95,22 @@ final class CopyLineage {
                 .orElse(UNKNOWN_OFFSET);
     }
 
+    /**
+     * Returns whether IDs say that the previous nonempty segment has some from this one's start on. They were copied again
+     * because the origin has given other records the same ID, or may have. A returned tail overlaps a segment before that one.
+     */
+    boolean reusesEarlierId(int index) {
+        int previous = index - 1;
+        while (previous >= 0
+                && map.getSegmentEnd(previous).offset()
+                        == map.segments().get(previous).start().offset()) {
+            previous--;
+        }
+        return previous >= 0
+                && findCommonEnd(index, identifyEnd(previous))
+                        > map.segments().get(index).start().offset();
+    }
+
     /** Returns the earlier segment that most likely has the entry before the segment's start, or -1. */
     int findParent(int index) {
         List<Integer> parents = listPossibleParents(index);

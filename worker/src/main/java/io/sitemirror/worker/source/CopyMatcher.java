@@ -263,11 +263,24 @@ final class CopyMatcher implements CopySearch {
         boolean follows = lineage.compareWithLastRecord(index) > 0
                 || lineage.isCurrent(index)
                 || (target.segmentHasRecord() && lineage.hasPosition(index, recordEnd));
+        passedEnd = limitByReusedId(index, passedEnd);
         if (passedEnd >= map.getSegmentEnd(index).offset() || !(follows || isPositionLost())) {
             return null;
         }
         return createProbe(
                 follows ? Purpose.RECORDS : Purpose.RECORDS_IF_LATER, index, lineage.findPosition(index, passedEnd));
+    }
+
+    /**
+     * Lowers {@code passedEnd} to the segment's start if the target may have an earlier segment's records under the same ID. It
+     * drops the records that it holds.
+     */
+    private long limitByReusedId(int index, long passedEnd) {
+        boolean ambiguous = index != anchorIndex
+                && !declinedSegments.get(index)
+                && lineage.lacksPosition(index, requireNonNull(target.getLastRecordEnd()))
+                && lineage.reusesEarlierId(index);
+        return ambiguous ? Math.min(passedEnd, getStart(index).offset()) : passedEnd;
     }
 
     /** The origin has lost the target's position, and this copy may not have learnt that it has lost its last segment too. */
@@ -285,7 +298,8 @@ final class CopyMatcher implements CopySearch {
             int index = nextTailIndex;
             int order = index == anchorIndex ? 1 : lineage.compareWithLastRecord(index);
             boolean unsent = isLostTail(index) || (origin.verdict() == Verdict.NONE && origin.start() == null);
-            long provenEnd = unsent && hasTopic(index, position.topicId()) ? findProvenEnd(index) : -1;
+            long provenEnd =
+                    unsent && hasTopic(index, position.topicId()) ? limitByReusedId(index, findProvenEnd(index)) : -1;
             if (provenEnd >= 0 && provenEnd < map.getSegmentEnd(index).offset()) {
                 probes.add(new Probe(
                         order > 0 ? Purpose.TAIL : Purpose.TAIL_IF_LATER,

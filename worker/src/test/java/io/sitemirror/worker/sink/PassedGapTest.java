@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Harbor has passed records that the origin has lost while East, which holds them, was unreachable. */
 class PassedGapTest {
@@ -67,6 +68,56 @@ class PassedGapTest {
                 () -> assertThat(partition.getCopiedNumbers(sites.harbor))
                         .as("harbor")
                         .hasSize(partition.getRecordCount()));
+    }
+
+    /** The history IDs are newer than the backup, so the ID of the lost records 10 to 19 also names their replacement. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void holderSkipsNoReplacementThatItsPeerHasUnderAReusedId(boolean originDark) {
+        restoreWithNewerHistoryIds();
+        sites.network.healAll();
+        if (originDark) {
+            sites.isolate(sites.north);
+        }
+        sites.advanceMillis(30_000);
+
+        partition.checkCopy(sites.east, false);
+        assertThat(partition.getCopiedNumbers(sites.east)).hasSize(partition.getRecordCount());
+    }
+
+    @Test
+    void lostTailDoesNotFollowAReplacementWithAReusedId() {
+        restoreWithNewerHistoryIds();
+        sites.network.healAll();
+        sites.advanceMillis(30_000);
+
+        expectFailure(
+                "reused-history-id",
+                "order at harbor",
+                () -> assertThat(partition.getCopiedNumbers(sites.harbor))
+                        .as("order at harbor")
+                        .isSorted());
+    }
+
+    /** East has the longer lost tail, and Harbor has copied the replacement without it. */
+    private void restoreWithNewerHistoryIds() {
+        for (int leaderEpoch = 0; leaderEpoch < 3; leaderEpoch++) {
+            if (leaderEpoch > 0) {
+                partition.getOriginLog().electLeader();
+            }
+            partition.appendRecords(10);
+            sites.advanceMillis(5_000);
+        }
+        sites.isolate(sites.harbor);
+        sites.advanceMillis(4_000);
+        partition.appendRecords(5);
+        sites.advanceMillis(3_000);
+        sites.isolate(sites.east);
+        sites.north.restartWorker(0, () -> partition.restoreOnlyLog(10, 1));
+        sites.north.assignShards(0);
+        partition.appendRecords(30);
+        sites.heal(sites.north, sites.harbor);
+        sites.advanceMillis(30_000);
     }
 
     /** The replacement is shorter or longer than the lost records. */
