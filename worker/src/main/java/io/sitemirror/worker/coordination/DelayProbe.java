@@ -37,6 +37,11 @@ final class DelayProbe {
         return Math.max(0, getTimeMs() - (pending ? dueMs : nextTickMs));
     }
 
+    /** Returns a lower bound of the next sample's {@code startDelayMs}. */
+    long getStartOverdueMs() {
+        return Math.max(getTimeMs() - nextTickMs, pending ? startMs - dueMs : 0);
+    }
+
     void onTick() {
         long nowMs = getTimeMs();
         if (!pending) {

@@ -1,13 +1,14 @@
 package io.sitemirror.worker.coordination;
 
+import io.sitemirror.worker.coordination.DelayProbe.Sample;
 import io.sitemirror.worker.proto.Announcement;
 import io.sitemirror.worker.runtime.Backoff;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,6 +19,9 @@ import org.slf4j.LoggerFactory;
  * <p>A worker keeps up while the delay of its {@link DelayProbe} is within a limit that follows its peers' delays, so the weight
  * stays full if all are equally overloaded. The excess over that limit accumulates, so a larger one lowers the weight sooner. A
  * worker may keep up only because it has fewer shards, so the weight rises in steps, and each relapse doubles their interval.
+ *
+ * <p>Long queues can be due to the shards, and would then follow them. So they count only beside a <i>comparable</i> peer, which has
+ * at least this worker's weight and capacity. Otherwise only a probe's start delay counts.
  */
 final class ShardWeight {
     static final int FULL_PERCENT = 100;
@@ -36,7 +40,13 @@ final class ShardWeight {
     /** A worker with this delay also holds up rebalances and leases, so it leaves the group. */
     private static final long SEVERE_DELAY_MS = 400;
 
-    /** Applies while no peer is comparable. */
+    /** With this start delay, the whole process is slow. */
+    private static final long SLOW_START_DELAY_MS = 100;
+
+    /** Queues alone make a worker leave only with this delay, and only if several peers can share its load. */
+    private static final long BLOCKED_DELAY_MS = 1_000;
+
+    /** The lowest limit while no peer is comparable. */
     private static final long ABSOLUTE_LIMIT_MS = SEVERE_DELAY_MS / 2;
 
     /** One pause is over when the worker notices it, so a fall needs at least this many late samples. */
@@ -61,7 +71,7 @@ final class ShardWeight {
     private static final Duration MAX_RISE_DELAY = Duration.ofMinutes(16);
 
     /** The latest sample is first. */
-    private final Deque<Long> delaysMs = new ArrayDeque<>();
+    private final Deque<Sample> samples = new ArrayDeque<>();
 
     private final Backoff riseBackoff = new Backoff(MIN_RISE_DELAY, MAX_RISE_DELAY);
     private final WorkerContext context;
@@ -105,7 +115,7 @@ final class ShardWeight {
         return !hasPeers
                 || !(lastSampleStalled
                         || (stallRepeated && !hasElapsed(stallNanos, UNRESPONSIVE_DURATION))
-                        || isStall(probe.getOverdueMs()));
+                        || isStall(probe.getStartOverdueMs()));
     }
 
     /** Returns whether the last probes were within the limit. Thread-safe. */
@@ -137,27 +147,26 @@ final class ShardWeight {
         }
     }
 
-    private void addSample(DelayProbe.Sample sample) {
-        delaysMs.addFirst(sample.totalDelayMs());
-        if (delaysMs.size() > WINDOW_SAMPLE_COUNT) {
-            delaysMs.removeLast();
+    private void addSample(Sample sample) {
+        samples.addFirst(sample);
+        if (samples.size() > WINDOW_SAMPLE_COUNT) {
+            samples.removeLast();
         }
-        long delayMs = hasElapsed(takeoverNanos, TAKEOVER_DURATION)
-                ? sample.totalDelayMs()
-                : Math.max(sample.startDelayMs(), sample.totalDelayMs() - TAKEOVER_ALLOWANCE_MS);
+        boolean comparable = !findComparablePeers().isEmpty();
+        long allowanceMs = hasElapsed(takeoverNanos, TAKEOVER_DURATION) ? 0 : TAKEOVER_ALLOWANCE_MS;
+        long delayMs = Math.max(sample.startDelayMs(), comparable ? sample.totalDelayMs() - allowanceMs : 0);
         long limitMs = computeLimitMs();
         LOG.debug("Probe: {}, limit {} ms, excess {} ms, weight {}%", sample, limitMs, excessMs, percent);
         recordStall(isStall(delayMs));
-        long sampleExcessMs = delayMs > limitMs && hasReference()
+        long sampleExcessMs = delayMs > limitMs && hasPeers
                 ? Math.max(MIN_SAMPLE_EXCESS_MS, Math.min(delayMs - limitMs, MAX_SAMPLE_EXCESS_MS))
                 : -MIN_SAMPLE_EXCESS_MS;
         excessMs = Math.max(0, Math.min(excessMs + sampleExcessMs, FALL_EXCESS_MS));
-        keepingUp = computeTypicalDelayMs() <= limitMs || !hasReference();
+        keepingUp = computeTypicalDelayMs() <= limitMs || !comparable;
         if (2 * computeTypicalDelayMs() > limitMs || lastSampleStalled) {
             keepingUpSinceNanos = context.scheduler().getNanoTime();
         }
-        if (excessMs == FALL_EXCESS_MS
-                && computeTypicalDelayMs() > findRelativeLimitMs().orElse(0)) {
+        if (excessMs == FALL_EXCESS_MS && computeTypicalDelayMs() > computeRelativeLimitMs()) {
             lowerWeight(chooseLowerPercent(limitMs));
         } else if (percent < FULL_PERCENT && hasElapsed(keepingUpSinceNanos, riseDelay)) {
             lastChangeWasRise = true;
@@ -179,10 +188,11 @@ final class ShardWeight {
 
     /** Each move of shards costs time, so the weight falls in one step. */
     private int chooseLowerPercent(long limitMs) {
-        long recentDelayMs = computeMedianDelayMs(MIN_LATE_SAMPLE_COUNT);
-        boolean severe =
-                recentDelayMs >= SEVERE_DELAY_MS && (recentDelayMs >= 2 * limitMs || percent == MIN_MEMBER_PERCENT);
-        return severe ? 0 : MIN_MEMBER_PERCENT;
+        long recentDelayMs = computeMedianMs(Sample::totalDelayMs, MIN_LATE_SAMPLE_COUNT);
+        boolean severe = computeMedianMs(Sample::startDelayMs, MIN_LATE_SAMPLE_COUNT) >= SLOW_START_DELAY_MS
+                ? recentDelayMs >= SEVERE_DELAY_MS
+                : recentDelayMs >= BLOCKED_DELAY_MS && findComparablePeers().size() > 1;
+        return severe && (recentDelayMs >= 2 * limitMs || percent == MIN_MEMBER_PERCENT) ? 0 : MIN_MEMBER_PERCENT;
     }
 
     private void lowerWeight(int newPercent) {
@@ -199,42 +209,41 @@ final class ShardWeight {
         setPercent(newPercent);
     }
 
-    /** A worker that is late and hears none of its peers is the one at fault. */
-    private boolean hasReference() {
-        return hasPeers
-                && (findRelativeLimitMs().isPresent() || peerHeartbeats.get().isEmpty());
-    }
-
     private long computeLimitMs() {
-        return Math.max(MIN_LIMIT_MS, findRelativeLimitMs().orElse(ABSOLUTE_LIMIT_MS));
+        return Math.max(findComparablePeers().isEmpty() ? ABSOLUTE_LIMIT_MS : MIN_LIMIT_MS, computeRelativeLimitMs());
     }
 
-    /** Omits the peers that are earlier in their warm-up, because they have less load. */
-    private OptionalLong findRelativeLimitMs() {
+    /** Returns 0 if this worker hears no peer. */
+    private long computeRelativeLimitMs() {
+        List<Announcement> comparablePeers = findComparablePeers();
+        List<Announcement> peers = comparablePeers.isEmpty() ? peerHeartbeats.get() : comparablePeers;
+        return (peers.size() == 1 ? LIMIT_PER_SINGLE_PEER_DELAY : LIMIT_PER_PEER_DELAY)
+                * computeUpperMedian(peers.stream().mapToLong(peer -> Integer.toUnsignedLong(peer.getDelayMs())));
+    }
+
+    private List<Announcement> findComparablePeers() {
         int capacityPercent = context.capacityPercent().getAsInt();
-        List<Long> peerDelaysMs = peerHeartbeats.get().stream()
-                .filter(heartbeat -> heartbeat.hasDelayMs() && heartbeat.getCapacityPercent() >= capacityPercent)
-                .map(heartbeat -> Integer.toUnsignedLong(heartbeat.getDelayMs()))
+        return peerHeartbeats.get().stream()
+                .filter(peer -> peer.hasDelayMs()
+                        && peer.getCapacityPercent() >= capacityPercent
+                        && peer.getWeightPercent() >= percent)
                 .toList();
-        int factor = peerDelaysMs.size() == 1 ? LIMIT_PER_SINGLE_PEER_DELAY : LIMIT_PER_PEER_DELAY;
-        return findUpperMedian(peerDelaysMs.stream().mapToLong(delayMs -> factor * delayMs));
     }
 
     /** The median ignores single garbage collections. The mean counts if long pauses leave most probes on time. */
     private long computeTypicalDelayMs() {
-        long meanMs = delaysMs.stream().mapToLong(Long::longValue).sum() / WINDOW_SAMPLE_COUNT;
-        return Math.max(computeMedianDelayMs(WINDOW_SAMPLE_COUNT), meanMs / LIMIT_PER_PEER_DELAY);
+        long meanMs = samples.stream().mapToLong(Sample::totalDelayMs).sum() / WINDOW_SAMPLE_COUNT;
+        return Math.max(computeMedianMs(Sample::totalDelayMs, WINDOW_SAMPLE_COUNT), meanMs / LIMIT_PER_PEER_DELAY);
     }
 
-    private long computeMedianDelayMs(int sampleCount) {
-        return findUpperMedian(delaysMs.stream().limit(sampleCount).mapToLong(Long::longValue))
-                .orElse(0);
+    private long computeMedianMs(ToLongFunction<Sample> getDelayMs, int sampleCount) {
+        return computeUpperMedian(samples.stream().limit(sampleCount).mapToLong(getDelayMs));
     }
 
-    /** Of two peers this is the slower one, because the other could not carry the load alone. */
-    private static OptionalLong findUpperMedian(LongStream values) {
+    /** Of two peers this is the slower one, because the other could not carry the load alone. Returns 0 without values. */
+    private static long computeUpperMedian(LongStream values) {
         long[] sorted = values.sorted().toArray();
-        return sorted.length == 0 ? OptionalLong.empty() : OptionalLong.of(sorted[sorted.length / 2]);
+        return sorted.length == 0 ? 0 : sorted[sorted.length / 2];
     }
 
     private boolean hasElapsed(long startNanos, Duration duration) {
@@ -245,7 +254,7 @@ final class ShardWeight {
         LOG.info(
                 "Asking for {}% of a normal share of the shards: work waits {} ms in this worker, and {} ms in its peers",
                 newPercent,
-                computeMedianDelayMs(MIN_LATE_SAMPLE_COUNT),
+                computeMedianMs(Sample::totalDelayMs, MIN_LATE_SAMPLE_COUNT),
                 peerHeartbeats.get().stream().map(Announcement::getDelayMs).toList());
         percent = newPercent;
         excessMs = 0;

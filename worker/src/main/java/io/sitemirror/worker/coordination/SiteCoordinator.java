@@ -234,6 +234,7 @@ final class SiteCoordinator {
                 .addAllReachableSites(getReachableSites())
                 .setCapacityPercent(context.capacityPercent().getAsInt())
                 .setDelayMs(announcedDelayMs)
+                .setWeightPercent(weight.getPercent())
                 .setRebalancing(!member.isStable())
                 .build());
     }

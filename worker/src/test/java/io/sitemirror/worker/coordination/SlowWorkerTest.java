@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sitemirror.worker.coordination.SimulatedDeployment.Site;
 import io.sitemirror.worker.coordination.SimulatedDeployment.Worker;
 import io.sitemirror.worker.testing.SimulatedProcess;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -245,6 +246,50 @@ class SlowWorkerTest {
 
         assertThat(generation).isGreaterThan(initial.generation());
         assertThat(getAssignment().generation() - generation).isLessThanOrEqualTo(2);
+    }
+
+    @Test
+    void busyWorkerEvictsItsOnlyPeerAndKeepsItsWeight() {
+        deployment.addSite("harbor", 1);
+        north.getWorker(2).process().kill();
+        deployment.waitUntilConverged();
+        runWorkers(30, index -> 500);
+
+        slowWorker.process().pause();
+
+        assertThat(deployment.waitUntilConverged()).isLessThan(Duration.ofSeconds(3));
+        deployment.advanceMillis(10_000);
+        slowWorker.process().resume();
+        deployment.advanceMillis(8_000);
+        assertThat(getSourceShare()).isEqualTo(0.5);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"600, 3", "2500, 2"})
+    void loadThatFollowsOneShardDoesNotEmptyTheGroup(int delayMs, int minMemberCount) {
+        north.probeDelayMs = index -> north.getAssignment()
+                        .positionOwners()
+                        .get(0)
+                        .equals(north.getWorker(index).membership().getSelf())
+                ? delayMs
+                : BUSY_DELAY_MS;
+
+        for (int second = 0; second < 600; second++) {
+            deployment.advanceMillis(1_000);
+            assertThat(getAssignment().workers()).hasSizeGreaterThanOrEqualTo(minMemberCount);
+        }
+    }
+
+    @Test
+    void peerWithALowerWeightIsNoReferenceForQueues() {
+        north.getWorker(2).process().kill();
+        runWorkers(20, this::getDelayWithOneSlowWorker);
+        SiteAssignment relieved = getAssignment();
+
+        runWorkers(15, index -> index == 0 ? NORMAL_DELAY_MS : 900);
+
+        assertThat(getSourceShare()).isLessThan(0.26);
+        assertThat(getAssignment()).isEqualTo(relieved);
     }
 
     @Test
