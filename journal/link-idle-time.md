@@ -82,6 +82,11 @@ One run each. The first two rules share one signal, and were not separated.
 
 **A sender that filled its lease gains nothing.** One that lacks CPU time, or is left with one connection, gains about a quarter. The cost is up to 0.1 s of lag for live partitions beside a backlog. The wire format is unchanged.
 
+### On 27 brokers
+
+One run had these changes, and others to positions, credit and the assignment of shards. Harbor's senders logged 32 to 44% for the link, **29 to 48% for positions**, 2 to 24% for fetches, and 4 to 10% for encoding.
+Checkpoints were late and shards moved for most of that backlog, so the run shows no gain, and the link was not its limit. The ratio was 3.1 to 3.8, with a mean of 130 to 310 kB per job.
+
 ## Tried, or not built
 
 | Option | Outcome |
