@@ -76,6 +76,19 @@ public class PositionSimulationTest {
                         new HistorySimulation(seed).runEpisodes(), KNOWN_HISTORY_VIOLATIONS.get(seed)));
     }
 
+    @Test
+    void newVersionIsTranslatedDuringAFailoverOfTheStatePartition() {
+        assertNoNewViolations(
+                new PositionSimulation(2_284).runEpisodes(),
+                new KnownViolations("rewind-waits-for-state-failover", List.of(Oracle.STATE_ISOLATION)));
+    }
+
+    /** A step waits for the end of one broker's failover, and another broker fails seconds later. */
+    @Test
+    void failoverDoesNotDelayTheDetectionOfTheNextOne() {
+        assertThat(new PositionSimulation(3_330).runEpisodes().violations).isEmpty();
+    }
+
     /** A transaction begins during a failover, and the origin loses the records of its offsets before that ends. */
     @Test
     void stalledTransactionDoesNotOutlastAFailover() {

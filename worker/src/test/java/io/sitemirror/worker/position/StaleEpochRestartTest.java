@@ -3,6 +3,7 @@ package io.sitemirror.worker.position;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginPartition;
+import io.sitemirror.testing.KnownBug;
 import io.sitemirror.worker.kafka.LeaderEpochs;
 import io.sitemirror.worker.kafka.group.GroupRecord;
 import io.sitemirror.worker.testing.SimulatedLog;
@@ -36,6 +37,21 @@ class StaleEpochRestartTest {
         mesh.advanceSeconds(10);
 
         commitAndAssertTranslation(site);
+    }
+
+    @Test
+    void positionKeepsAdvancingAfterTwoElectionsBetweenTwoSamples() {
+        CopyingSite site = mesh.getSite("north");
+        site.addPartition(PARTITION.topic());
+        mesh.advanceSeconds(15);
+        SimulatedLog log = site.findLog(PARTITION).log;
+        log.setElectionPolicy(LeaderEpochs.ElectionPolicy.CLEAN_ONLY);
+        log.electLeader();
+        log.electLeader();
+        log.removeLeaderEpoch(1);
+        mesh.advanceSeconds(15);
+
+        KnownBug.expectFailure("stale-epoch-after-two-elections", "but was: ", () -> commitAndAssertTranslation(site));
     }
 
     @ParameterizedTest

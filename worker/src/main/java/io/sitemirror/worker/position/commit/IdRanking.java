@@ -56,17 +56,24 @@ final class IdRanking {
         this.isInitializing = isInitializing;
     }
 
-    /** Applies expiries and new replicas, and returns whether the order may have changed since the last call. */
+    /** Takes the current replicas, and returns whether they differ from known ones. */
+    boolean refreshReplicas() {
+        CoordinatorReplicas previous = replicas;
+        replicas = session.getContext().writer().getCoordinatorReplicas();
+        boolean differs = !replicas.equals(previous);
+        changed |= differs;
+        return differs && !previous.equals(CoordinatorReplicas.UNKNOWN);
+    }
+
+    /** Applies expiries, and returns whether the order may have changed since the last call. */
     boolean refreshState() {
         long nowNanos = session.getNanoTime();
-        CoordinatorReplicas currentReplicas = session.getContext().writer().getCoordinatorReplicas();
-        boolean result = changed || !replicas.equals(currentReplicas);
+        boolean result = changed;
         result |= stalledIds
                 .entrySet()
                 .removeIf(
                         entry -> nowNanos - entry.getValue() > EXCLUSION_NANOS && !isInitializing.test(entry.getKey()));
         result |= slowIds.values().removeIf(endNanos -> endNanos < nowNanos);
-        replicas = currentReplicas;
         changed = false;
         return result;
     }

@@ -104,6 +104,9 @@ public final class ProducerPool {
     }
 
     public void runTick() {
+        if (ranking.refreshReplicas()) {
+            stallTimeout.recordReplicaChange();
+        }
         abandonedStalls.removeIf(this::tryRecordLateCompletion);
         if (claim.isRenewing()) {
             // The offsets partition may be the cause of the stall, and no other ID would help.

@@ -27,6 +27,7 @@ final class StallTimeout {
     private long windowStartNanos;
     private long maxLatencyNanos;
     private long previousMaxLatencyNanos;
+    private long replicaChangeNanos = Long.MIN_VALUE;
     private int stallCount;
 
     StallTimeout(Scheduler clock) {
@@ -49,9 +50,16 @@ final class StallTimeout {
     /** Records a step that completed after {@code latencyNanos}. */
     void recordLatency(long latencyNanos) {
         advanceWindow();
-        if (isSlowStep(latencyNanos)) {
+        if (isSlowStep(latencyNanos) && clock.getNanoTime() - latencyNanos >= replicaChangeNanos) {
             maxLatencyNanos = Math.max(maxLatencyNanos, latencyNanos);
         }
+    }
+
+    /** Discards the steps that have begun so far. Any of them may have waited for the end of a failover. */
+    void recordReplicaChange() {
+        replicaChangeNanos = clock.getNanoTime();
+        maxLatencyNanos = 0;
+        previousMaxLatencyNanos = 0;
     }
 
     /** The timeout doubles until a transaction completes. */
