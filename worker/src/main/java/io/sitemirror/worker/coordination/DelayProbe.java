@@ -12,7 +12,7 @@ final class DelayProbe {
     private static final long PENDING_SAMPLE_INTERVAL_MS = 1_000;
 
     /**
-     * @param startDelayMs how late the probe started, which does not depend on the queues of the shards' threads
+     * @param startDelayMs how late the probe started, or a tick came while it was pending. Queues do not affect this.
      * @param totalDelayMs the time from when the probe was due
      */
     record Sample(long startDelayMs, long totalDelayMs) {}
@@ -21,7 +21,7 @@ final class DelayProbe {
     private final Consumer<Sample> onSample;
     private long nextTickMs;
     private long dueMs;
-    private long startMs;
+    private long startDelayMs;
     private long sampledMs;
     private boolean pending;
     private boolean started;
@@ -39,7 +39,7 @@ final class DelayProbe {
 
     /** Returns a lower bound of the next sample's {@code startDelayMs}. */
     long getStartOverdueMs() {
-        return Math.max(getTimeMs() - nextTickMs, pending ? startMs - dueMs : 0);
+        return Math.max(getTimeMs() - nextTickMs, pending ? startDelayMs : 0);
     }
 
     void onTick() {
@@ -49,11 +49,14 @@ final class DelayProbe {
             started = false;
             dueMs = Math.min(nextTickMs, nowMs);
             sampledMs = dueMs;
-        } else if (nowMs - sampledMs >= PENDING_SAMPLE_INTERVAL_MS) {
-            publishSample();
+        } else {
+            startDelayMs = Math.max(startDelayMs, nowMs - nextTickMs);
+            if (nowMs - sampledMs >= PENDING_SAMPLE_INTERVAL_MS) {
+                publishSample();
+            }
         }
         if (!started) {
-            startMs = nowMs;
+            startDelayMs = nowMs - dueMs;
             started =
                     context.probeRoute().tryStartProbe(() -> context.scheduler().execute(this::visitTransport));
         }
@@ -71,7 +74,8 @@ final class DelayProbe {
 
     private void publishSample() {
         sampledMs = getTimeMs();
-        onSample.accept(new Sample(startMs - dueMs, sampledMs - dueMs));
+        onSample.accept(new Sample(startDelayMs, sampledMs - dueMs));
+        startDelayMs = 0;
     }
 
     private long getTimeMs() {

@@ -71,6 +71,7 @@ public final class GroupMembership implements Membership, AutoCloseable {
                         transport,
                         problems,
                         warmUp::getCapacityPercent,
+                        warmUp::isCopyingBacklog,
                         ProbeRoute.create(clients::getShardEventLoops)),
                 registry,
                 new BrokerGroupProtocol(eventLoop, GROUP_ID, self.address().toString()),

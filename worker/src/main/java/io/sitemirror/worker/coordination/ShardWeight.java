@@ -16,12 +16,12 @@ import org.slf4j.LoggerFactory;
 /**
  * The size of this worker's share of the shards, relative to a normal worker's. At 0 the worker stays out of the group.
  *
- * <p>A worker keeps up while the delay of its {@link DelayProbe} is within a limit that follows its peers' delays, so the weight
- * stays full if all are equally overloaded. The excess over that limit accumulates, so a larger one lowers the weight sooner. A
+ * <p>A worker keeps up while the delays of its {@link DelayProbe} are within limits that follow its peers' delays, so the weight
+ * stays full if all are equally overloaded. The excess over a limit accumulates, so a larger one lowers the weight sooner. A
  * worker may keep up only because it has fewer shards, so the weight rises in steps, and each relapse doubles their interval.
  *
- * <p>Long queues can be due to the shards, and would then follow them. So they count only beside a <i>comparable</i> peer, which has
- * at least this worker's weight and capacity. Otherwise only a probe's start delay counts.
+ * <p>A late start shows that the process is slow. Long queues can be due to the shards, and would then follow them. So they count
+ * more slowly, and only beside two <i>comparable</i> peers, which have at least this worker's weight and capacity.
  */
 final class ShardWeight {
     static final int FULL_PERCENT = 100;
@@ -31,11 +31,10 @@ final class ShardWeight {
     private static final int WINDOW_SAMPLE_COUNT = 12;
     private static final int LIMIT_PER_PEER_DELAY = 3;
 
-    /** A single peer is a noisier reference, and would have to carry most of the load. */
-    private static final int LIMIT_PER_SINGLE_PEER_DELAY = 4;
-
     /** With less, even a slow worker keeps up. */
-    private static final long MIN_LIMIT_MS = 40;
+    private static final long MIN_START_LIMIT_MS = 30;
+
+    private static final long MIN_TOTAL_LIMIT_MS = 100;
 
     /** A worker with this delay also holds up rebalances and leases, so it leaves the group. */
     private static final long SEVERE_DELAY_MS = 400;
@@ -43,10 +42,10 @@ final class ShardWeight {
     /** With this start delay, the whole process is slow. */
     private static final long SLOW_START_DELAY_MS = 100;
 
-    /** Queues alone make a worker leave only with this delay, and only if several peers can share its load. */
+    /** Queues alone make a worker leave only with this delay. */
     private static final long BLOCKED_DELAY_MS = 1_000;
 
-    /** The lowest limit while no peer is comparable. */
+    /** The limit of the start delay while no peer announces its own. */
     private static final long ABSOLUTE_LIMIT_MS = SEVERE_DELAY_MS / 2;
 
     /** One pause is over when the worker notices it, so a fall needs at least this many late samples. */
@@ -69,6 +68,9 @@ final class ShardWeight {
     private static final Duration UNRESPONSIVE_DURATION = Duration.ofSeconds(5);
     private static final Duration MIN_RISE_DELAY = Duration.ofSeconds(20);
     private static final Duration MAX_RISE_DELAY = Duration.ofMinutes(16);
+
+    /** Shards move slowly in a backlog, but the peers may be unable to finish it alone. */
+    private static final Duration MAX_BACKLOG_WAIT = Duration.ofMinutes(5);
 
     /** The latest sample is first. */
     private final Deque<Sample> samples = new ArrayDeque<>();
@@ -107,7 +109,12 @@ final class ShardWeight {
 
     /** Returns the delay that peers compare theirs with. An overdue probe raises it before its sample does. */
     int getDelayMs() {
-        return (int) Math.min(Math.max(computeTypicalDelayMs(), probe.getOverdueMs()), Integer.MAX_VALUE);
+        return toInt(Math.max(computeTypicalMs(Sample::totalDelayMs), probe.getOverdueMs()));
+    }
+
+    /** Like {@link #getDelayMs}, for the start of the probes. */
+    int getStartDelayMs() {
+        return toInt(Math.max(computeTypicalMs(Sample::startDelayMs), probe.getStartOverdueMs()));
     }
 
     /** Returns false if this worker has peers and stalls, even before that lowers its weight. */
@@ -152,30 +159,49 @@ final class ShardWeight {
         if (samples.size() > WINDOW_SAMPLE_COUNT) {
             samples.removeLast();
         }
-        boolean comparable = !findComparablePeers().isEmpty();
-        long allowanceMs = hasElapsed(takeoverNanos, TAKEOVER_DURATION) ? 0 : TAKEOVER_ALLOWANCE_MS;
-        long delayMs = Math.max(sample.startDelayMs(), comparable ? sample.totalDelayMs() - allowanceMs : 0);
-        long limitMs = computeLimitMs();
-        LOG.debug("Probe: {}, limit {} ms, excess {} ms, weight {}%", sample, limitMs, excessMs, percent);
-        recordStall(isStall(delayMs));
-        long sampleExcessMs = delayMs > limitMs && hasPeers
-                ? Math.max(MIN_SAMPLE_EXCESS_MS, Math.min(delayMs - limitMs, MAX_SAMPLE_EXCESS_MS))
-                : -MIN_SAMPLE_EXCESS_MS;
-        excessMs = Math.max(0, Math.min(excessMs + sampleExcessMs, FALL_EXCESS_MS));
-        keepingUp = computeTypicalDelayMs() <= limitMs || !comparable;
-        if (2 * computeTypicalDelayMs() > limitMs || lastSampleStalled) {
+        long startLimitMs = computeStartLimitMs();
+        long totalLimitMs = computeTotalLimitMs();
+        LOG.debug(
+                "Probe: {}, limits {} and {} ms, excess {} ms, weight {}%",
+                sample, startLimitMs, totalLimitMs, excessMs, percent);
+        recordStall(isStall(sample.startDelayMs()));
+        excessMs += computeExcessMs(sample, startLimitMs, totalLimitMs);
+        excessMs = Math.max(0, Math.min(excessMs, FALL_EXCESS_MS));
+        long startDelayMs = computeTypicalMs(Sample::startDelayMs);
+        long totalDelayMs = computeTypicalMs(Sample::totalDelayMs);
+        keepingUp = !hasPeers || (startDelayMs <= startLimitMs && totalDelayMs <= totalLimitMs);
+        long riseLimitMs = computeLimitMs(peerHeartbeats.get(), Announcement::getDelayMs, MIN_TOTAL_LIMIT_MS);
+        if (2 * startDelayMs > startLimitMs || 2 * totalDelayMs > riseLimitMs || lastSampleStalled) {
             keepingUpSinceNanos = context.scheduler().getNanoTime();
         }
-        if (excessMs == FALL_EXCESS_MS && computeTypicalDelayMs() > computeRelativeLimitMs()) {
-            lowerWeight(chooseLowerPercent(limitMs));
-        } else if (percent < FULL_PERCENT && hasElapsed(keepingUpSinceNanos, riseDelay)) {
+        if (excessMs == FALL_EXCESS_MS && !keepingUp) {
+            lowerWeight(isSeverelyLate(startLimitMs, totalLimitMs) ? 0 : MIN_MEMBER_PERCENT);
+        } else if (percent < FULL_PERCENT
+                && hasElapsed(keepingUpSinceNanos, hasSiteBacklog() ? riseDelay.plus(MAX_BACKLOG_WAIT) : riseDelay)) {
             lastChangeWasRise = true;
             setPercent(Math.min(Math.max(MIN_MEMBER_PERCENT, 2 * percent), FULL_PERCENT));
         }
     }
 
-    private boolean isStall(long delayMs) {
-        return delayMs > Math.max(SEVERE_DELAY_MS, computeLimitMs());
+    private long computeExcessMs(Sample sample, long startLimitMs, long totalLimitMs) {
+        long allowanceMs = hasElapsed(takeoverNanos, TAKEOVER_DURATION) ? 0 : TAKEOVER_ALLOWANCE_MS;
+        long totalDelayMs = sample.totalDelayMs() - allowanceMs;
+        if (totalDelayMs > totalLimitMs && totalDelayMs >= BLOCKED_DELAY_MS) {
+            return MAX_SAMPLE_EXCESS_MS;
+        }
+        if (hasPeers && sample.startDelayMs() > startLimitMs) {
+            return Math.max(MIN_SAMPLE_EXCESS_MS, Math.min(sample.startDelayMs() - startLimitMs, MAX_SAMPLE_EXCESS_MS));
+        }
+        return totalDelayMs > totalLimitMs ? MIN_SAMPLE_EXCESS_MS / 2 : -MIN_SAMPLE_EXCESS_MS;
+    }
+
+    private boolean hasSiteBacklog() {
+        return context.isCopyingBacklog().getAsBoolean()
+                || peerHeartbeats.get().stream().anyMatch(Announcement::getCopyingBacklog);
+    }
+
+    private boolean isStall(long startDelayMs) {
+        return startDelayMs > Math.max(SEVERE_DELAY_MS, computeStartLimitMs());
     }
 
     private void recordStall(boolean stalled) {
@@ -186,13 +212,12 @@ final class ShardWeight {
         }
     }
 
-    /** Each move of shards costs time, so the weight falls in one step. */
-    private int chooseLowerPercent(long limitMs) {
-        long recentDelayMs = computeMedianMs(Sample::totalDelayMs, MIN_LATE_SAMPLE_COUNT);
-        boolean severe = computeMedianMs(Sample::startDelayMs, MIN_LATE_SAMPLE_COUNT) >= SLOW_START_DELAY_MS
-                ? recentDelayMs >= SEVERE_DELAY_MS
-                : recentDelayMs >= BLOCKED_DELAY_MS && findComparablePeers().size() > 1;
-        return severe && (recentDelayMs >= 2 * limitMs || percent == MIN_MEMBER_PERCENT) ? 0 : MIN_MEMBER_PERCENT;
+    private boolean isSeverelyLate(long startLimitMs, long totalLimitMs) {
+        long startDelayMs = computeMedianMs(Sample::startDelayMs, MIN_LATE_SAMPLE_COUNT);
+        long totalDelayMs = computeMedianMs(Sample::totalDelayMs, MIN_LATE_SAMPLE_COUNT);
+        return startDelayMs >= Math.max(SLOW_START_DELAY_MS, startLimitMs)
+                ? totalDelayMs >= SEVERE_DELAY_MS
+                : totalDelayMs >= Math.max(BLOCKED_DELAY_MS, totalLimitMs);
     }
 
     private void lowerWeight(int newPercent) {
@@ -209,31 +234,40 @@ final class ShardWeight {
         setPercent(newPercent);
     }
 
-    private long computeLimitMs() {
-        return Math.max(findComparablePeers().isEmpty() ? ABSOLUTE_LIMIT_MS : MIN_LIMIT_MS, computeRelativeLimitMs());
+    private long computeStartLimitMs() {
+        List<Announcement> peers =
+                peerHeartbeats.get().stream().filter(Announcement::hasDelayMs).toList();
+        return peers.isEmpty()
+                ? ABSOLUTE_LIMIT_MS
+                : computeLimitMs(peers, Announcement::getStartDelayMs, MIN_START_LIMIT_MS);
     }
 
-    /** Returns 0 if this worker hears no peer. */
-    private long computeRelativeLimitMs() {
-        List<Announcement> comparablePeers = findComparablePeers();
-        List<Announcement> peers = comparablePeers.isEmpty() ? peerHeartbeats.get() : comparablePeers;
-        return (peers.size() == 1 ? LIMIT_PER_SINGLE_PEER_DELAY : LIMIT_PER_PEER_DELAY)
-                * computeUpperMedian(peers.stream().mapToLong(peer -> Integer.toUnsignedLong(peer.getDelayMs())));
-    }
-
-    private List<Announcement> findComparablePeers() {
+    /** A single peer's short queues do not show that it could carry most of the load. */
+    private long computeTotalLimitMs() {
         int capacityPercent = context.capacityPercent().getAsInt();
-        return peerHeartbeats.get().stream()
+        List<Announcement> comparablePeers = peerHeartbeats.get().stream()
                 .filter(peer -> peer.hasDelayMs()
                         && peer.getCapacityPercent() >= capacityPercent
                         && peer.getWeightPercent() >= percent)
                 .toList();
+        return comparablePeers.size() < 2
+                ? Long.MAX_VALUE
+                : computeLimitMs(comparablePeers, Announcement::getDelayMs, MIN_TOTAL_LIMIT_MS);
+    }
+
+    private static long computeLimitMs(List<Announcement> peers, ToLongFunction<Announcement> getDelayMs, long minMs) {
+        return Math.max(
+                minMs, LIMIT_PER_PEER_DELAY * computeUpperMedian(peers.stream().mapToLong(getDelayMs)));
     }
 
     /** The median ignores single garbage collections. The mean counts if long pauses leave most probes on time. */
-    private long computeTypicalDelayMs() {
-        long meanMs = samples.stream().mapToLong(Sample::totalDelayMs).sum() / WINDOW_SAMPLE_COUNT;
-        return Math.max(computeMedianMs(Sample::totalDelayMs, WINDOW_SAMPLE_COUNT), meanMs / LIMIT_PER_PEER_DELAY);
+    private long computeTypicalMs(ToLongFunction<Sample> getDelayMs) {
+        long meanMs = samples.stream().mapToLong(getDelayMs).sum() / WINDOW_SAMPLE_COUNT;
+        return Math.max(computeMedianMs(getDelayMs, WINDOW_SAMPLE_COUNT), meanMs / LIMIT_PER_PEER_DELAY);
+    }
+
+    private static int toInt(long delayMs) {
+        return (int) Math.min(delayMs, Integer.MAX_VALUE);
     }
 
     private long computeMedianMs(ToLongFunction<Sample> getDelayMs, int sampleCount) {

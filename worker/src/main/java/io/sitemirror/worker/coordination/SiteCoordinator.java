@@ -33,6 +33,7 @@ final class SiteCoordinator {
     private final Cancellable configSubscription;
     private Map<String, Long> configDigests = Map.of();
     private int announcedDelayMs;
+    private int announcedStartDelayMs;
     private @Nullable SiteDescription description;
     private @Nullable SiteDescription descriptionWithRemoteSites;
 
@@ -102,6 +103,7 @@ final class SiteCoordinator {
         member.setConnectivityPenalty(connectivity.getPenalty());
         member.checkWeight();
         announcedDelayMs = weight.getDelayMs();
+        announcedStartDelayMs = weight.getStartDelayMs();
         announceState();
         heartbeatAnnouncer.sendToAll();
     }
@@ -234,6 +236,8 @@ final class SiteCoordinator {
                 .addAllReachableSites(getReachableSites())
                 .setCapacityPercent(context.capacityPercent().getAsInt())
                 .setDelayMs(announcedDelayMs)
+                .setStartDelayMs(announcedStartDelayMs)
+                .setCopyingBacklog(context.isCopyingBacklog().getAsBoolean())
                 .setWeightPercent(weight.getPercent())
                 .setRebalancing(!member.isStable())
                 .build());

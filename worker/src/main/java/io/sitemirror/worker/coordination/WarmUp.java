@@ -29,7 +29,10 @@ public final class WarmUp {
     /** After this part of a step, the samples include the step's new shards. */
     private static final long HANDOVER_MS = 1_000;
 
+    private static final long BACKLOG_LAG_MS = 10_000;
+
     private volatile int stepIndex;
+    private volatile boolean copyingBacklog;
     private volatile BooleanSupplier isKeepingUp = () -> true;
     private long stepStartMs;
 
@@ -43,6 +46,11 @@ public final class WarmUp {
         return STEP_PERCENTAGES.get(stepIndex);
     }
 
+    /** Returns whether the last sample has a backlog from a connected site. Thread-safe. */
+    boolean isCopyingBacklog() {
+        return copyingBacklog;
+    }
+
     /** Samples the worker on {@code executor}. The first step begins when {@code assigned} is true. */
     public void start(ScheduledExecutorService executor, Supplier<WorkerSample> sampler, BooleanSupplier assigned) {
         executor.scheduleWithFixedDelay(
@@ -53,6 +61,8 @@ public final class WarmUp {
     }
 
     void addSample(WorkerSample sample, boolean assigned) {
+        copyingBacklog = sample.flows().stream()
+                .anyMatch(flow -> flow.lagMs() > BACKLOG_LAG_MS && sample.isConnectedTo(flow.origin()));
         long elapsedMs = sample.uptimeMs() - stepStartMs;
         int nextIndex = Math.min(stepIndex + 1, STEP_PERCENTAGES.size() - 1);
         if (!assigned || !isKeepingUp.getAsBoolean()) {

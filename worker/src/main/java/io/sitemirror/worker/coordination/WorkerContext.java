@@ -7,6 +7,7 @@ import io.sitemirror.worker.runtime.Scheduler;
 import io.sitemirror.worker.status.ProblemRegistry;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 
 /** What the state machines of one worker share. */
@@ -18,6 +19,7 @@ record WorkerContext(
         Transport transport,
         ProblemRegistry problems,
         IntSupplier capacityPercent,
+        BooleanSupplier isCopyingBacklog,
         ProbeRoute probeRoute) {
     /** Returns the other sites of the current configuration. */
     Set<String> getOtherSites() {

@@ -93,6 +93,8 @@ final class SimulatedDeployment {
         /** By worker index, how long a probe waits for the shards' threads. If negative, it cannot start. */
         IntUnaryOperator probeDelayMs = index -> 0;
 
+        int backlogWorkerIndex = -1;
+
         private final Map<Integer, Worker> workers = new TreeMap<>();
         private final String name;
         InMemorySiteRegistry registry;
@@ -124,6 +126,7 @@ final class SimulatedDeployment {
                     network.addWorker(name, self.address(), process),
                     new ProblemRegistry(),
                     capacityPercent,
+                    () -> index == backlogWorkerIndex,
                     onDone -> {
                         int delayMs = probeDelayMs.applyAsInt(index);
                         if (delayMs >= 0) {

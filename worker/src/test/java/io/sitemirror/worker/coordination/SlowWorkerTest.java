@@ -42,7 +42,7 @@ class SlowWorkerTest {
 
     @Test
     void slowWorkerHandsOverShardsOfEveryPoolAndRegainsThemAfterItsRecovery() {
-        runWorkers(MAX_HANDOVER_SECONDS, this::getDelayWithOneSlowWorker);
+        runWorkers(15, this::getDelayWithOneSlowWorker);
 
         SiteAssignment relieved = getAssignment();
         ShardPools.getOwners(relieved).forEach((pool, owners) -> {
@@ -172,7 +172,7 @@ class SlowWorkerTest {
 
     @Test
     void shortSlowdownMovesNothing() {
-        runWorkers(2, this::getDelayWithOneSlowWorker);
+        runWorkers(8, this::getDelayWithOneSlowWorker);
         runWorkers(30, index -> NORMAL_DELAY_MS);
 
         assertThat(getAssignment()).isEqualTo(initial);
@@ -216,7 +216,7 @@ class SlowWorkerTest {
             north.startWorker(index, () -> 5);
         }
 
-        runWorkers(15, this::getDelayWithOneSlowWorker);
+        runWorkers(25, this::getDelayWithOneSlowWorker);
 
         assertThat(Collections.frequency(
                         getAssignment().positionOwners(),
@@ -281,15 +281,38 @@ class SlowWorkerTest {
     }
 
     @Test
-    void peerWithALowerWeightIsNoReferenceForQueues() {
+    void longQueuesMoveNothingToASinglePeer() {
         north.getWorker(2).process().kill();
-        runWorkers(20, this::getDelayWithOneSlowWorker);
+        deployment.waitUntilConverged();
+        SiteAssignment survivors = getAssignment();
+
+        runWorkers(60, index -> index == 0 ? 900 : NORMAL_DELAY_MS);
+
+        assertThat(getAssignment()).isEqualTo(survivors);
+    }
+
+    @Test
+    void slowProcessKeepsAQuarterOfItsShareAlthoughItsPeersAreBusy() {
+        north.probeDelayMs = index -> index == 0 ? NORMAL_DELAY_MS : 150;
+        runPauseCycles(slowWorker.process(), 70, 30, MAX_HANDOVER_SECONDS);
         SiteAssignment relieved = getAssignment();
+        assertThat(getSourceShare()).isBetween(0.05, 0.15);
 
-        runWorkers(15, index -> index == 0 ? NORMAL_DELAY_MS : 900);
+        runPauseCycles(slowWorker.process(), 70, 30, 120);
 
-        assertThat(getSourceShare()).isLessThan(0.26);
         assertThat(getAssignment()).isEqualTo(relieved);
+    }
+
+    @Test
+    void recoveredWorkerWaitsForAPeersBacklogButNotForever() {
+        runWorkers(15, this::getDelayWithOneSlowWorker);
+        north.backlogWorkerIndex = 1;
+
+        runWorkers(300, index -> NORMAL_DELAY_MS);
+        assertThat(getSourceShare()).isLessThan(0.15);
+
+        deployment.advanceMillis(30_000);
+        assertThat(getSourceShare()).isGreaterThan(0.15);
     }
 
     @Test

@@ -108,6 +108,7 @@ class WideStartTest {
                         worker.transport,
                         problems,
                         () -> WarmUp.FULL_CAPACITY_PERCENT,
+                        () -> false,
                         ProbeRoute.create(List::of)),
                 new InMemorySiteRegistry(worker.site),
                 coordinators
