@@ -11,6 +11,7 @@ import io.sitemirror.worker.proto.CheckpointUpdate;
 import io.sitemirror.worker.proto.UnionVersion;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
@@ -56,6 +57,25 @@ class CheckpointCodecTest {
                         .addPositionIndexDeltas(1)
                         .addOffsetDeltas(25)
                         .build());
+    }
+
+    /** Workers of 0.3.0 declare field 80 as a {@code map<uint32, fixed64>}, whose entries include a key of 0. */
+    @Test
+    void historyIdsHaveTheEncodingOfAMap() throws IOException {
+        byte[] firstEntry = HexFormat.of().parseHex("82050b" + "0800" + "110700000000000000");
+        byte[] secondEntry = HexFormat.of().parseHex("82050b" + "0801" + "110700000000000000");
+        addRandomRow(encoder);
+        CheckpointUpdate update =
+                encoder.finishUpdate().clearHistoryIds().mergeFrom(firstEntry).build();
+
+        assertThat(decoder.decodeUpdate(update).get(0).checkpoint().historyId()).isEqualTo(7);
+        assertThat(CheckpointUpdate.newBuilder()
+                        .addHistoryIds(CheckpointUpdate.HistoryId.newBuilder()
+                                .setMetadataIndex(1)
+                                .setId(7))
+                        .build()
+                        .toByteArray())
+                .isEqualTo(secondEntry);
     }
 
     @Test
