@@ -2,9 +2,9 @@ package io.sitemirror.worker.coordination;
 
 import io.sitemirror.worker.coordination.DelayProbe.Sample;
 import io.sitemirror.worker.proto.Announcement;
-import io.sitemirror.worker.runtime.Backoff;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Supplier;
@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A worker keeps up while the delays of its {@link DelayProbe} are within limits that follow its peers' delays, so the weight
  * stays full if all are equally overloaded. The excess over a limit accumulates, so a larger one lowers the weight sooner. A
- * worker may keep up only because it has fewer shards, so the weight rises in steps, and each relapse doubles their interval.
+ * worker may keep up only because it has fewer shards, so the weight rises in steps, and each relapse lengthens their interval.
  *
  * <p>A late start shows that the process is slow. Long queues can be due to the shards, and would then follow them. So they count
  * more slowly, and only beside two <i>comparable</i> peers, which have at least this worker's weight and capacity.
@@ -58,9 +58,9 @@ final class ShardWeight {
     private static final long MIN_SAMPLE_EXCESS_MS = FALL_EXCESS_MS / WINDOW_SAMPLE_COUNT;
 
     /** Loading new shards, and running code that is not yet compiled, may occupy the shards' threads for this long. */
-    private static final long TAKEOVER_ALLOWANCE_MS = 1_000;
+    private static final long TAKEOVER_ALLOWANCE_MS = 3_000;
 
-    private static final Duration TAKEOVER_DURATION = Duration.ofSeconds(10);
+    private static final Duration TAKEOVER_DURATION = Duration.ofMinutes(1);
 
     /** After two stalls within this interval, the worker is unresponsive until its peers could have completed a takeover. */
     private static final Duration REPEATED_STALL_INTERVAL = Duration.ofSeconds(30);
@@ -68,6 +68,7 @@ final class ShardWeight {
     private static final Duration UNRESPONSIVE_DURATION = Duration.ofSeconds(5);
     private static final Duration MIN_RISE_DELAY = Duration.ofSeconds(20);
     private static final Duration MAX_RISE_DELAY = Duration.ofMinutes(16);
+    private static final int RELAPSE_FACTOR = 4;
 
     /** Shards move slowly in a backlog, but the peers may be unable to finish it alone. */
     private static final Duration MAX_BACKLOG_WAIT = Duration.ofMinutes(5);
@@ -75,7 +76,6 @@ final class ShardWeight {
     /** The latest sample is first. */
     private final Deque<Sample> samples = new ArrayDeque<>();
 
-    private final Backoff riseBackoff = new Backoff(MIN_RISE_DELAY, MAX_RISE_DELAY);
     private final WorkerContext context;
     private final Supplier<List<Announcement>> peerHeartbeats;
     private final DelayProbe probe;
@@ -83,7 +83,7 @@ final class ShardWeight {
     private int percent = FULL_PERCENT;
     private long shardCount;
     private boolean hasPeers;
-    private boolean lastChangeWasRise = true;
+    private boolean lastChangeWasRise;
     private boolean lastSampleStalled;
     private boolean stallRepeated;
     private volatile boolean keepingUp = true;
@@ -225,10 +225,9 @@ final class ShardWeight {
             return;
         }
         if (percent == FULL_PERCENT && hasElapsed(changeNanos, MAX_RISE_DELAY)) {
-            riseBackoff.reset();
-        }
-        if (lastChangeWasRise) {
-            riseDelay = riseBackoff.nextDelay();
+            riseDelay = MIN_RISE_DELAY;
+        } else if (lastChangeWasRise) {
+            riseDelay = Collections.min(List.of(riseDelay.multipliedBy(RELAPSE_FACTOR), MAX_RISE_DELAY));
         }
         lastChangeWasRise = false;
         setPercent(newPercent);

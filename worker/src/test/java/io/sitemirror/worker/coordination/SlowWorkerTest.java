@@ -36,7 +36,7 @@ class SlowWorkerTest {
     @BeforeEach
     void startWithNormalWorkers() {
         deployment.waitUntilConverged();
-        runWorkers(20, index -> NORMAL_DELAY_MS);
+        runWorkers(60, index -> NORMAL_DELAY_MS);
         initial = getAssignment();
     }
 
@@ -192,7 +192,7 @@ class SlowWorkerTest {
         deployment.waitUntilConverged();
         SiteAssignment restarted = getAssignment();
 
-        runWorkers(60, this::getDelayWithOneSlowWorker);
+        runWorkers(120, this::getDelayWithOneSlowWorker);
 
         assertThat(getAssignment()).isEqualTo(restarted);
     }
@@ -215,8 +215,9 @@ class SlowWorkerTest {
         for (int index = 0; index < WORKER_COUNT; index++) {
             north.startWorker(index, () -> 5);
         }
+        deployment.waitUntilConverged();
 
-        runWorkers(25, this::getDelayWithOneSlowWorker);
+        runPauseCycles(north.getWorker(0).process(), 70, 30, MAX_HANDOVER_SECONDS);
 
         assertThat(Collections.frequency(
                         getAssignment().positionOwners(),
@@ -225,12 +226,12 @@ class SlowWorkerTest {
     }
 
     @Test
-    void loadingNewShardsDoesNotHandThemOver() {
-        north.getWorker(2).process().kill();
+    void firstImportDoesNotHandShardsOver() {
+        north.startWorker(0);
         deployment.waitUntilConverged();
         SiteAssignment afterTakeover = getAssignment();
 
-        runWorkers(8, index -> index == 0 ? 900 : NORMAL_DELAY_MS);
+        runWorkers(50, index -> index == 0 ? STARVED_DELAY_MS : NORMAL_DELAY_MS);
         runWorkers(30, index -> NORMAL_DELAY_MS);
 
         assertThat(getAssignment()).isEqualTo(afterTakeover);
@@ -286,7 +287,7 @@ class SlowWorkerTest {
         deployment.waitUntilConverged();
         SiteAssignment survivors = getAssignment();
 
-        runWorkers(60, index -> index == 0 ? 900 : NORMAL_DELAY_MS);
+        runWorkers(120, index -> index == 0 ? 900 : NORMAL_DELAY_MS);
 
         assertThat(getAssignment()).isEqualTo(survivors);
     }
