@@ -8,7 +8,8 @@
  * from it.
  *
  * <p>Partitions are sent by topic priority, and current ones before backlogs. A backlog slows down while positions are
- * late and broker requests queue, but never below the rate at which it shrinks as fast as producers write.
+ * late and broker requests queue, but never below the rate at which it shrinks as fast as producers write. The partitions
+ * of one slow broker at the target can take only a part of the credit ({@code ReplicaCredit}).
  *
  * <p>A worker also serves its copies to a peer, which is another target of the same origin. The peer asks when the
  * origin is unreachable, and before it passes a gap that the origin reports, because records cannot be inserted later.

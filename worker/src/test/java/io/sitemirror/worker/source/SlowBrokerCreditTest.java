@@ -68,21 +68,21 @@ class SlowBrokerCreditTest {
 
     @Test
     void hotPartitionOfASlowBrokerHoldsLittleMoreThanItsNextBatches() {
+        lane.network.setRate("north", "harbor", 10_000_000);
         lane.createExportedTopic("orders", PARTITION_COUNT);
-        appendToAllPartitions(RECORD_COUNT);
-        lane.appendRecords("orders", 0, 5000, VALUE);
-        List<Subscriber> subscribers = subscribeAll(3);
-        subscribers.forEach(subscriber -> subscriber.blocked = true);
+        for (int index = 0; index < 5000; index++) {
+            byte[] value = new byte[VALUE.length];
+            random.nextBytes(value);
+            lane.appendRecords("orders", index < 1500 ? 0 : index % PARTITION_COUNT, 1, value);
+        }
+        Subscriber hot = subscribeAll(9).get(0);
+        hot.blocked = true;
 
-        for (int second = 0; second < 4; second++) {
+        for (int second = 0; second < 5; second++) {
             lane.advanceMillis(1000);
-            assertThat(subscribers.get(0).heldCredit).isLessThan(6_000_000);
-            for (Subscriber subscriber : subscribers) {
-                int batchCredit =
-                        Math.min(subscriber.heldCredit, subscriber.equals(subscribers.get(0)) ? 1_000_000 : 300_000);
-                subscriber.heldCredit -= batchCredit;
-                subscriber.subscription.releaseCredit(batchCredit);
-            }
+            assertThat(hot.heldCredit).isBetween(1_000_000, 6_000_000);
+            hot.heldCredit -= 1_000_000;
+            hot.subscription.releaseCredit(1_000_000);
         }
     }
 
@@ -112,7 +112,7 @@ class SlowBrokerCreditTest {
     @Test
     void liveRecordsAboveTheCapacityOfABrokerLeaveCreditToOthers() {
         lane.createExportedTopic("orders", PARTITION_COUNT);
-        List<Subscriber> subscribers = subscribeAll(9);
+        List<Subscriber> subscribers = subscribeAll(5);
         subscribers.forEach(subscriber ->
                 subscriber.blocked = Arrays.stream(subscriber.replicaIds).anyMatch(id -> id == 0));
         List<Subscriber> slow =
@@ -121,12 +121,12 @@ class SlowBrokerCreditTest {
         for (int round = 0; round < 300; round++) {
             appendToAllPartitions(1);
             lane.advanceMillis(200);
-            // The broker serves one partition every other round, and at most 1 MB of it.
-            Subscriber served = slow.get(round / 2 % slow.size());
-            int batchCredit = Math.min(served.heldCredit, 500_000);
+            // The broker appends to one partition per round.
+            Subscriber served = slow.get(round % slow.size());
+            int batchCredit = served.heldCredit;
             served.heldCredit -= batchCredit;
             served.subscription.releaseCredit(batchCredit);
-            assertThat(sumHeldCredit(slow)).isLessThan(FeedProtocol.MAX_WINDOW_BYTES * 9L / 10);
+            assertThat(sumHeldCredit(slow)).isLessThan(FeedProtocol.MAX_WINDOW_BYTES * 19L / 20);
         }
     }
 

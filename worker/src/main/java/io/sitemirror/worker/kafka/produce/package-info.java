@@ -1,5 +1,8 @@
 /**
  * Appends idempotent batches with a producer ID, epoch and sequence that the caller chooses. A client, its appenders and
  * all callbacks are confined to one scheduler.
+ *
+ * <p>A slow broker delays only the partitions with a replica on it: {@code RequestPlanner} gives their batches separate
+ * requests, and {@code InFlightLimit} lets the bytes in flight follow the latency.
  */
 package io.sitemirror.worker.kafka.produce;
