@@ -184,7 +184,13 @@ final class ShardWeight {
     }
 
     private long computeExcessMs(Sample sample, long startLimitMs, long totalLimitMs) {
-        long allowanceMs = hasElapsed(takeoverNanos, TAKEOVER_DURATION) ? 0 : TAKEOVER_ALLOWANCE_MS;
+        // A starved process starts some probes on time, and its long queues are not due to the takeover.
+        boolean startsLate = samples.stream()
+                        .limit(MIN_LATE_SAMPLE_COUNT)
+                        .mapToLong(Sample::startDelayMs)
+                        .sum()
+                > MIN_LATE_SAMPLE_COUNT * startLimitMs;
+        long allowanceMs = startsLate || hasElapsed(takeoverNanos, TAKEOVER_DURATION) ? 0 : TAKEOVER_ALLOWANCE_MS;
         long totalDelayMs = sample.totalDelayMs() - allowanceMs;
         if (totalDelayMs > totalLimitMs && totalDelayMs >= BLOCKED_DELAY_MS) {
             return MAX_SAMPLE_EXCESS_MS;
