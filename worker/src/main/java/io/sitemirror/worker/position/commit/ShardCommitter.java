@@ -54,8 +54,10 @@ public final class ShardCommitter {
     private int lastRequestCount;
     private boolean overloaded;
 
-    /** Whether {@link #standby} is a postponed transaction, which would expire in the queue for another permit. */
+    /** Whether the permit is kept for a postponed plan, which would otherwise wait for all other shards again. */
     private boolean permitRetained;
+
+    private boolean permitRefused;
 
     /** For how long a transaction runs before the next one is opened. */
     private long standbyDelayNanos;
@@ -149,22 +151,28 @@ public final class ShardCommitter {
             producer = standby.isOpen() ? standby.getProducer() : null;
         }
         if (producer == null || (nowNanos < nextTransactionNanos && nowNanos >= catchUpEndNanos)) {
-            cancelPreparation();
+            releaseUnusedPermit();
             return false;
         }
-        return context.scheduler().tryAcquirePermit(session.getShard(), getCoordinatorId(), lastRequestCount);
+        boolean acquired = permitRetained
+                || context.scheduler().tryAcquirePermit(session.getShard(), getCoordinatorId(), lastRequestCount);
+        permitRefused |= !acquired;
+        return acquired;
     }
 
-    /** Lets other shards begin their transactions first. No transaction may be running. */
+    /** Lets other shards begin their transactions first, unless this one has queued for its permit. No transaction may be running. */
     public void cancelPreparation() {
-        if (!permitRetained) {
-            context.scheduler().releasePermit(session.getShard());
+        if (permitRefused) {
+            permitRetained = true;
+            context.scheduler().setRequestCount(session.getShard(), lastRequestCount);
         }
+        releaseUnusedPermit();
     }
 
     /** Begins a transaction unless {@code writes} is empty. The next follows sooner if {@code moreQueued}. */
     public void commitWrites(List<OffsetWrite> writes, boolean moreQueued) {
         permitRetained = false;
+        permitRefused = false;
         if (writes.isEmpty()) {
             overloaded = false;
             lastRequestCount = 0;
@@ -172,7 +180,7 @@ public final class ShardCommitter {
                 standby.recordIdleTick();
             }
             progressNanos = session.getNanoTime();
-            cancelPreparation();
+            releaseUnusedPermit();
             return;
         }
         if (!moreQueued) {
@@ -246,6 +254,12 @@ public final class ShardCommitter {
             transaction.cancelRequests();
         }
         context.scheduler().releasePermit(session.getShard());
+    }
+
+    private void releaseUnusedPermit() {
+        if (!permitRetained) {
+            context.scheduler().releasePermit(session.getShard());
+        }
     }
 
     private int getCoordinatorId() {

@@ -28,10 +28,10 @@ public final class TransactionScheduler {
     private static final long MAX_PERMIT_WAIT_NANOS = Duration.ofMillis(300).toNanos();
 
     /**
-     * Two requests for each connection keep a broker busy while the next transaction begins. Further ones would wait in an
-     * open transaction, where their offsets age, block consumers and miss the send timeout.
+     * A transaction reserves its requests for two writes before it can send them, so three for each connection keep a broker
+     * busy. Further ones would wait in an open transaction, where their offsets age, block consumers and miss the send timeout.
      */
-    private static final int MAX_REQUEST_COUNT_PER_BROKER = 2 * ConnectionRange.GROUP_WRITE.getCount(true);
+    private static final int MAX_REQUEST_COUNT_PER_BROKER = 3 * ConnectionRange.GROUP_WRITE.getCount(true);
 
     private static final Duration MIN_PERMIT_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration QUEUE_DELAY_PER_TRANSACTION = Duration.ofMillis(150);
@@ -86,9 +86,6 @@ public final class TransactionScheduler {
      * @param expectedRequestCount the share of that broker which the shard reserves while it waits
      */
     boolean tryAcquirePermit(ShardId shard, int brokerId, int expectedRequestCount) {
-        if (runningShards.containsKey(shard)) {
-            return true;
-        }
         long nowNanos = clock.getNanoTime();
         long waitStartNanos = waitingShards
                 .compute(
@@ -182,12 +179,20 @@ public final class TransactionScheduler {
     boolean isBrokerFull(ShardId shard, int brokerId) {
         Stream<Permit> earlierWaiters = waitingShards.entrySet().stream()
                 .takeWhile(entry -> !entry.getKey().equals(shard))
-                .map(Map.Entry::getValue);
+                .map(entry -> reserveShare(entry.getValue()));
         return Stream.concat(runningShards.values().stream(), earlierWaiters)
                         .filter(permit -> permit.brokerId() == brokerId)
                         .mapToInt(Permit::requestCount)
                         .sum()
                 >= MAX_REQUEST_COUNT_PER_BROKER;
+    }
+
+    /** A shard without a previous transaction expects no requests, and would be passed by the others forever. */
+    private Permit reserveShare(Permit waiter) {
+        int minRequestCount = clock.getNanoTime() - waiter.startNanos() > MAX_PERMIT_WAIT_NANOS
+                ? ConnectionRange.GROUP_WRITE.getCount(true)
+                : 0;
+        return new Permit(waiter.startNanos(), waiter.brokerId(), Math.max(minRequestCount, waiter.requestCount()));
     }
 
     private long getMedianLatencyNanos() {

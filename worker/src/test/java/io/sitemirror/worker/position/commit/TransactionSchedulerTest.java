@@ -42,24 +42,40 @@ class TransactionSchedulerTest {
                 .mapToObj(index -> new ShardId(index, SHARD_COUNT))
                 .toList();
         assertThat(scheduler.tryAcquirePermit(shards.get(0), 1, 0)).isTrue();
-        scheduler.setRequestCount(shards.get(0), 1_000);
+        scheduler.setRequestCount(shards.get(0), 2_000);
 
-        assertThat(scheduler.tryAcquirePermit(shards.get(1), 1, 1_000)).isFalse();
-        assertThat(scheduler.tryAcquirePermit(shards.get(2), 1, 1_000)).isFalse();
-        assertThat(scheduler.tryAcquirePermit(shards.get(3), 2, 1_000)).isTrue();
+        assertThat(scheduler.tryAcquirePermit(shards.get(1), 1, 2_000)).isFalse();
+        assertThat(scheduler.tryAcquirePermit(shards.get(2), 1, 2_000)).isFalse();
+        assertThat(scheduler.tryAcquirePermit(shards.get(3), 2, 2_000)).isTrue();
         clock.advanceTime(Duration.ofMillis(500));
-        assertThat(scheduler.tryAcquirePermit(shards.get(1), 1, 1_000)).isFalse();
+        assertThat(scheduler.tryAcquirePermit(shards.get(1), 1, 2_000)).isFalse();
 
         scheduler.setRequestCount(shards.get(0), 0);
-        assertThat(scheduler.tryAcquirePermit(shards.get(2), 1, 1_000)).isFalse();
-        assertThat(scheduler.tryAcquirePermit(shards.get(1), 1, 1_000)).isTrue();
+        assertThat(scheduler.tryAcquirePermit(shards.get(2), 1, 2_000)).isFalse();
+        assertThat(scheduler.tryAcquirePermit(shards.get(1), 1, 2_000)).isTrue();
+    }
+
+    @Test
+    void shardsWithoutAPreviousTransactionAreNotPassedByLaterOnes() {
+        List<ShardId> shards = IntStream.range(0, 6)
+                .mapToObj(index -> new ShardId(index, SHARD_COUNT))
+                .toList();
+        assertThat(tryAcquirePermit(shards.get(0))).isTrue();
+        scheduler.setRequestCount(shards.get(0), 2_000);
+        assertThat(shards.subList(1, 6)).noneMatch(this::tryAcquirePermit);
+        clock.advanceTime(Duration.ofMillis(500));
+
+        scheduler.releasePermit(shards.get(0));
+
+        assertThat(scheduler.tryAcquirePermit(shards.get(0), 1, 2_000)).isFalse();
+        assertThat(tryAcquirePermit(shards.get(1))).isTrue();
     }
 
     @Test
     void stalledCommitsDelayTheOtherShardsForOneSecond() {
         ShardId stalled = new ShardId(0, SHARD_COUNT);
         assertThat(tryAcquirePermit(stalled)).isTrue();
-        scheduler.setRequestCount(stalled, 1_000);
+        scheduler.setRequestCount(stalled, 2_000);
 
         clock.advanceTime(Duration.ofSeconds(1));
 
