@@ -16,6 +16,8 @@ These were compared by arithmetic. Only the last was built.
 | Slow start per partition | A window smaller than a fetch means keeping the remainder, or fetching it again. |
 | **A connection window, and a dynamic threshold per partition** | A partition may fetch while it holds less than twice the unused window. |
 
+[Accounts per broker](slow-broker-records.md) were added later.
+
 The threshold is checked before fetching, and everything fetched is sent. The origin therefore never holds data for a
 blocked partition unless the whole window is full.
 

@@ -64,7 +64,7 @@ The sink's thread was less than a quarter busy in these runs: 1.3 µs per record
 | Up to 12 connections for large batches (4bb6f39) | After an outage, most requests need a leader epoch check first, so four connections of 1 MB carry about 100 MB/s at a latency of 20 ms. Senders waited for credit 15% instead of 45% of the time. |
 
 The 12 connections at first overlapped the indexes of the sink's lookups and fetches. No recovery benchmark showed that; a takeover in the
-full demo did, by violating P5. `ConnectionRange` now assigns the indexes.
+full demo did, by violating P5. `ConnectionRange` now assigns the indexes. The number and size of the requests in flight [now follow the latency](slow-broker-records.md).
 
 ## Many brokers
 
