@@ -24,8 +24,8 @@ Only the bold ones were built. The others were rejected by reasoning.
 | Bytes in flight | **Halve above 1 s** (not committed) | Stays at its floor on a leader that takes 2 s at any size. In a model of a saturated leader it still reached 2 s. |
 | | **Halve above twice the base latency, which follows the lowest latencies** (06ed26ed) | The base drifted to the minimum, and ordinary variation held the limit at its floor for 20 s |
 | | **The base is the mean of the requests at the minimum limit** (not committed) | After a decrease those still wait behind the old queue, so a saturated leader reached 3.5 s in the model |
-| | **The base is the mean of requests with at most 2 MB in flight; at most 5 s are tolerated** (de041f1d) | Below 1.2 s in that model. On separate machines, see below. |
-| | **The same with 8 s** | Chosen. It has not run on separate machines. |
+| | **The base is the mean of requests with at most 2 MB in flight; at most 5 s are tolerated** (de041f1d) | Chosen. Below 1.2 s in that model. On separate machines, see below. |
+| | **The same with 8 s** (b5b6858c) | Undone without a run. At 3 to 4.5 s, the appends already [blocked local writes](slow-machines.md#local-writes), and more of them in flight would not shorten those. |
 
 ## Measurements on one machine
 
@@ -64,7 +64,7 @@ One run of a1b7240e had 27 brokers, of which several lost over half of their CPU
 
 - Harbor's backlog took over 105 s. Senders waited for the target for 27 to 38% of the time, and yielded to late positions for 27 to 46%. Local writes took up to 15 s, against 8 s with live copying alone.
 - After North's return, a worker first appended 35 to 55 MB/s. The leader of a third of the partitions took 0.5 to 0.7 s per request, at 10 MB/s per worker.
-  Within 40 s that rose to 3 to 4.5 s at 4 to 8 MB/s, while the other leaders stayed mostly below 0.4 s. Batches waited for the in-flight limit for 3 to 14 s, which led to the tolerance of 8 s.
+  Within 40 s that rose to 3 to 4.5 s at 4 to 8 MB/s, while the other leaders stayed mostly below 0.4 s. Batches waited for the in-flight limit for 3 to 14 s.
 
 ## Mistakes
 

@@ -16,8 +16,8 @@ final class InFlightLimit {
 
     private static final double MIN_TOLERATED_NANOS = Duration.ofMillis(500).toNanos();
 
-    /** Other workers' queues count as base latency, so it could otherwise rise until the broker's timeout of 15 s. */
-    private static final double MAX_TOLERATED_NANOS = Duration.ofSeconds(8).toNanos();
+    /** Other workers' queues count as base latency, so it could otherwise rise without a bound. */
+    private static final double MAX_TOLERATED_NANOS = Duration.ofSeconds(5).toNanos();
 
     /** Responses are weighted by their latency, so that the many between two pauses of a broker do not hide those. */
     private static final double SMOOTHING_NANOS = Duration.ofSeconds(4).toNanos();

@@ -68,7 +68,7 @@ class RequestPlannerTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {100, 600, 2000, 4000})
+    @ValueSource(ints = {100, 600, 2000})
     void bytesInFlightFollowTheLatencyOfTheOnlyLeader(int latencyMs) {
         // An epoch query and the phase of the followers' fetches vary the latency.
         latencyMsByBroker = brokerId -> brokerId == 0 ? latencyMs * (random.nextInt(4) == 0 ? 5L : 10L) / 10 : 0;
