@@ -226,6 +226,17 @@ class SlowWorkerTest {
     }
 
     @Test
+    void starvedWorkerLeavesDuringItsTakeoverAlthoughSomeProbesStartOnTime() {
+        north.startWorker(0);
+        deployment.waitUntilConverged();
+        north.probeDelayMs = index -> index == 0 ? 1_200 : NORMAL_DELAY_MS;
+
+        runPauseCycles(north.getWorker(0).process(), 400, 2_000, MAX_HANDOVER_SECONDS - 1);
+
+        assertThat(getAssignment().workers()).hasSize(WORKER_COUNT - 1);
+    }
+
+    @Test
     void firstImportDoesNotHandShardsOver() {
         north.startWorker(0);
         deployment.waitUntilConverged();
