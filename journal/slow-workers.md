@@ -1,5 +1,7 @@
 # Shards follow a worker's CPU
 
+This rule was in 0.3.0. [A probe](worker-delay-probe.md) has replaced it.
+
 ## Problem
 
 In two of four runs on separate machines, one worker's host withheld over 40% of its CPU. That worker kept a third of the shards, finished the backlog last,
