@@ -69,6 +69,8 @@ The position thread was still the limit: it ran for 65 to 84% of the time, besid
 
 ## Not built
 
+The second option was [built later](position-parallel-shards.md).
+
 | Option | Reason |
 |---|---|
 | An event loop per group of shards | Each needs its own translator, whose metadata and log-end samples cost as much as the site has partitions, and its own checkpoint connections, which needs a new wire protocol. It is the way to use more than one core for positions; today that takes more workers. |

@@ -23,7 +23,7 @@ If that start is above the previous verified commit and not above this one, the 
 - CPU time in 30 s, with 8,000 current groups that commit 10 of 3,000 partitions every 5 s, which is one site's third of 50,000 positions/s. The site had one broker and one worker, and exported nothing.
   The two builds ran side by side on a busy machine, three times. The position thread took 3.5, 3.5 and 3.2 s before, and 9.5, 8.9 and 8.4 s after: 0.18 cores more, or 11 µs per position.
   The broker took 17.8, 15.6 and 19.1 s before, and 19.6, 17.5 and 20.6 s after. Lagging groups had these lookups before; one run of them took 8.1 and 7.6 s.
-  A profile puts about a quarter of the thread's time into two conversions in `AdvanceRunner.convertAdvance` whose results are discarded while the lookup is pending. Checking `isVerified` first would save them; that is not built.
+  A profile puts about a quarter of the thread's time into two conversions in `AdvanceRunner.convertAdvance` whose results are discarded while the lookup is pending. They were [removed later](../position-advance-cost.md).
 - An application that deletes the records below its commit before that lookup, within about 0.2 s or while no worker runs its shard, leaves the same log as an overtaken one.
   The other sites now stay before those records, and a move is `diverged`. Kafka Streams does that only in repartition topics, which the manual excludes from mirroring.
 

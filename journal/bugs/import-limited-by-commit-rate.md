@@ -34,4 +34,4 @@ For first commits, sampled positions were traced from the commit to the marker. 
 In the last, the median position took 10 s: about 3.5 s to its export, up to 5 s behind the shard's previous transaction, and 2.5 s in its own. All vCPUs were busy, 8.6 of them with JIT compilers.
 Not tried: raising a transaction timeout without the pause for a new epoch, which took up to 2 s.
 
-[Later changes](position-thread-saturated.md) address the position thread. `OpenCheckpointAgeBugsTest` shows a return, first commits and a mass move, all at the rate measured after a return.
+[Later changes](position-thread-saturated.md) and [parallel shards](../position-parallel-shards.md) address the position thread. `OpenCheckpointAgeBugsTest` shows a return, first commits and a mass move, all at the rate measured after a return.
