@@ -42,6 +42,8 @@ Change 2 raises the limits from which a broker gets bursts from 2,200 to 4,800 c
 
 ## What remains
 
+[Later changes](position-standby-transactions.md) replace these figures.
+
 A transaction has three slow writes, so the age is about 6 R plus 1.5 s, and **P5 is missed from R = 1.3 s**. The first transaction on a broker that has just become slow still has six.
 With four times the groups per shard, it has three more rounds of commits.
 

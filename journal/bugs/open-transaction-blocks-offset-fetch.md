@@ -2,7 +2,7 @@
 
 **Found by** the project's fault tests. **Open.**
 
-**Symptom.** All workers die during a position transaction, or a broker freezes with its marker in flight. A consumer of one of its groups then cannot start for 11 to 30 s.
+**Symptom.** All workers die during a position transaction, or a broker freezes with its marker in flight. A consumer of one of its groups then cannot start for 16 to 34 s. It was 11 to 30 s with [a shorter timeout](transaction-timeout-fails-coordinator-writes.md).
 
 **Cause.** Kafka answers `UNSTABLE_OFFSET_COMMIT` until the marker is written, and only the transaction coordinator writes it.
 

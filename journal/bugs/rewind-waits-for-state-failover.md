@@ -9,4 +9,4 @@ North may translate from 33 s on, and does so only at 41 s. A start there would 
 
 **Not fixed.** Writing first lets a successor take the lower offset for a lost one, and undo the rewind. Storing the lineage while the group still runs would cover this seed, but not a rewind that arrives during the failover. Neither was built.
 
-**Test.** Seed 421 of `PositionSimulationTest` is expected to violate `STATE_ISOLATION`.
+**Test.** Seed 2284 of `PositionSimulationTest` is expected to violate `STATE_ISOLATION`, as it did in 0.3.0. Seed 421 no longer has this history.

@@ -9,4 +9,4 @@ so other sites stay 22 records behind, while the checkpoint age is low. `failove
 
 **Not fixed.** A partition that loses all replicas' unflushed records has the same epochs and log, and a consumer of its lost tail the same commit. Believing the commit would skip the replacement there. The position advances after 5 minutes.
 
-**Test.** Seed 727 of `PositionSimulationTest` is expected to violate four oracles of repeats and reports.
+**Test.** `StaleEpochRestartTest.positionKeepsAdvancingAfterTwoElectionsBetweenTwoSamples` is expected to fail. Seed 727 no longer has this history.
