@@ -170,3 +170,4 @@ Each file records one design decision: the problem, every option with its number
 - [Tests that changed after a failure](test-changes.md)
 - [Review of test changes](test-change-review.md)
 - [Review of test changes after 0.3.0](test-change-review-after-0.3.0.md)
+- [Review of test changes in the speed work](test-change-review-speed.md)
