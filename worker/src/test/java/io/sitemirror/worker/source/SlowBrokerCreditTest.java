@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A backlog of several windows, whose copies have three replicas each. */
@@ -109,10 +110,12 @@ class SlowBrokerCreditTest {
                 .isEqualTo((PARTITION_COUNT - 2) * RECORD_COUNT);
     }
 
-    @Test
-    void liveRecordsAboveTheCapacityOfABrokerLeaveCreditToOthers() {
+    @ParameterizedTest
+    @CsvSource({"9, 2, 500000, 90", "5, 1, 2147483647, 95"})
+    void liveRecordsAboveTheCapacityOfABrokerLeaveCreditToOthers(
+            int brokerCount, int roundsPerPartition, int maxBatchCredit, long maxHeldPercent) {
         lane.createExportedTopic("orders", PARTITION_COUNT);
-        List<Subscriber> subscribers = subscribeAll(5);
+        List<Subscriber> subscribers = subscribeAll(brokerCount);
         subscribers.forEach(subscriber ->
                 subscriber.blocked = Arrays.stream(subscriber.replicaIds).anyMatch(id -> id == 0));
         List<Subscriber> slow =
@@ -122,11 +125,11 @@ class SlowBrokerCreditTest {
             appendToAllPartitions(1);
             lane.advanceMillis(200);
             // The broker appends to one partition per round.
-            Subscriber served = slow.get(round % slow.size());
-            int batchCredit = served.heldCredit;
+            Subscriber served = slow.get(round / roundsPerPartition % slow.size());
+            int batchCredit = Math.min(served.heldCredit, maxBatchCredit);
             served.heldCredit -= batchCredit;
             served.subscription.releaseCredit(batchCredit);
-            assertThat(sumHeldCredit(slow)).isLessThan(FeedProtocol.MAX_WINDOW_BYTES * 19L / 20);
+            assertThat(sumHeldCredit(slow)).isLessThan(FeedProtocol.MAX_WINDOW_BYTES * maxHeldPercent / 100);
         }
     }
 
