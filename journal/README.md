@@ -7,6 +7,7 @@ Each file records one design decision: the problem, every option with its number
 - [Targets and results](targets.md)
 - [The final comparison with 023d4171, the baseline and MirrorMaker 2](final-comparison.md)
 - [Where the main job's time goes](time-breakdown.md)
+- [Slow machines and a site's return, on separate machines](slow-machines.md)
 - [All dimensions at once](load-multiples.md)
 - [Measurements that the documents had up to 5029e5a0](earlier-measurements.md)
 - [An operator's drill from the manual](operator-drill.md)
@@ -80,7 +81,10 @@ Each file records one design decision: the problem, every option with its number
 - [Keeping positions current through a broker's failure and a site's return](position-isolation.md)
 - [Checkpoint age when brokers or workers are slow](position-overload.md)
 - [Positions on one slow broker](position-slow-broker.md)
+- [Opening slow position transactions in advance](position-standby-transactions.md)
 - [Loading and importing all positions at once](position-load.md)
+- [Several threads for the shards of one worker](position-parallel-shards.md)
+- [The CPU time of an advance](position-advance-cost.md)
 - [Keeping positions fresh at the full load](position-speed.md)
 - [Checkpoint encoding](checkpoint-encoding.md)
 - [Relaying checkpoints](checkpoint-relay.md)
@@ -89,6 +93,8 @@ Each file records one design decision: the problem, every option with its number
 
 - [Fetch strategy](fetch-strategy.md)
 - [Flow control on the data lane](flow-control.md)
+- [Records on a slow broker](slow-broker-records.md)
+- [What a sender waits for](link-idle-time.md)
 - [Filling the link from a saturated machine](sender-pipeline.md)
 - [When a backlog yields, and what goes ahead of it](backlog-admission.md)
 - [When yielding helps](backlog-contention.md)
@@ -115,6 +121,7 @@ Each file records one design decision: the problem, every option with its number
 - [Membership and eviction](membership-and-eviction.md)
 - [Gradual handover to a new worker](gradual-handover.md)
 - [Shards follow a worker's CPU](slow-workers.md)
+- [Shards follow a worker's delay](worker-delay-probe.md)
 - [Workers of one site with different files](worker-standby.md)
 - [One metadata service](metadata-service.md)
 - [Threads and broker access](threads-and-broker-access.md)

@@ -2,6 +2,7 @@ package io.sitemirror.worker.kafka.produce;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sitemirror.testing.KnownBug;
 import io.sitemirror.worker.testing.ManualScheduler;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,7 +31,7 @@ class RequestPlannerTest {
     private IntToLongFunction latencyMsByBroker = brokerId -> 5;
     private int connectionCount = 12;
 
-    /** The time for which a leader serves one bulk batch and no other. */
+    /** The time for which a leader serves one batch and no other. */
     private long serviceTimeMs;
 
     @ParameterizedTest
@@ -91,6 +92,21 @@ class RequestPlannerTest {
         // Twelve requests of 4 MB would take 4,800 ms.
         assertThat(leaders.get(0).maxRequestLatencyMs).isLessThan(1200);
         assertThat(countAppends()).isGreaterThan(290);
+    }
+
+    @Test
+    void leaderThatIsSaturatedBySmallBatchesGetsNoLongQueue() {
+        serviceTimeMs = 2;
+        startPartitions(2500, 1, 1000, 200);
+        advanceMillis(30_000);
+
+        assertThat(countAppends()).isGreaterThan(10_000);
+        KnownBug.expectFailure(
+                "appends-block-local-writes",
+                "request latency",
+                () -> assertThat(leaders.get(0).maxRequestLatencyMs)
+                        .as("request latency")
+                        .isLessThan(1200));
     }
 
     @Test
