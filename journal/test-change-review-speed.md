@@ -12,7 +12,7 @@ No oracle was relaxed, and `testbed/` and `docs/guarantees.md` are unchanged. Ch
 | `CommitIsolationTest`, `TransactionTimeoutTest` | A dead worker's transaction may last 7 s instead of 2 s. | A deliberate [trade-off](bugs/transaction-timeout-fails-coordinator-writes.md). In a rotation the timeout is 24 s. | Kept. The known issue said 11 to 30 s, and says up to 16 or 34 s. |
 | `CpuSamplerTest` | Deleted with its code | It covered steal time, which the [probe](worker-delay-probe.md) sees only through the queues. Such a worker no longer sheds beside a single peer. | Not replaced. It is a known issue. |
 | `ResetCommandScopeTest`, forward resets | Their cases became expected failures. | Their fix caused a skip, and was [undone](bugs/forward-reset-keeps-former-topic.md). | Kept. The assertions are unchanged. |
-| `SlowBrokerCreditTest`, live records | This new test got another workload, and its bound rose from 90% to 95% of the window. | Its former version passes at 3e792ef5. | The former case is not restored. |
+| `SlowBrokerCreditTest`, live records | This new test got another workload, and its bound rose from 90% to 95% of the window. | Its former version passes at 3e792ef5. | Restored, beside the new one |
 
 Both new seeds pass on 008ca2e8 with the changes to transactions and conversions, and fail once 95b75119 is added. Reverting only the order of two conditions in `GapFinder.isRaised` makes both pass again.
 That order decides whether the log start is looked up, and so changes all later draws. Seed 272 has no fault, which points to the draws and not to a regression, but that is no proof for seed 180.
