@@ -201,6 +201,12 @@ public interface OffsetTranslator {
     default void addHistoryEntries(TopicPartition partition, List<HistoryEntry> entries) {}
 
     /**
+     * Like {@link #addHistoryEntries}, for a partition that is not mirrored here yet. It gets the entries if it becomes a copy with
+     * adopted records, which bring no history.
+     */
+    default void deferHistoryEntries(TopicPartition partition, List<HistoryEntry> entries) {}
+
+    /**
      * Returns whether conversions reflect every recreation of the partition's topic before {@code nanoTime} on the
      * scheduler's clock. If not, the change listener is called once they may. A commit does not name its topic's ID, so
      * callers wait for this after the two signs of a recreation: a deleted offset, and a group's first commit.

@@ -8,6 +8,8 @@ import io.sitemirror.client.OriginHeader;
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.testing.KnownBug;
 import io.sitemirror.worker.feed.RecordFingerprint;
+import io.sitemirror.worker.history.HistoryEntry;
+import io.sitemirror.worker.history.HistoryPosition;
 import io.sitemirror.worker.kafka.fetch.LogRecord;
 import io.sitemirror.worker.offsetsync.LocalPosition.Kind;
 import io.sitemirror.worker.offsetsync.log.RecordSearch;
@@ -201,6 +203,27 @@ class AdoptedPrefixTranslationTest {
         assertThat(toLocal(101)).isEqualTo(new LocalPosition(12, Kind.EXACT));
         assertThat(toOriginOffset(10)).isEqualTo(100);
         assertThat(toOriginOffset(12)).isEqualTo(101);
+    }
+
+    /** The origin is lost, so only the checkpoint brings the history of a partition without a later record. */
+    @Test
+    void checkpointFromBeforeTheCopyWasWritableTranslatesToTheEndOfThePrefix() {
+        OffsetTranslator translator = site.startWorker().translator;
+        TopicCatalog catalog = site.catalog.get();
+        site.catalog.set(new TopicCatalog(true, Map.of(), Map.of(), Map.of()));
+        site.advanceSeconds(1);
+        translator.deferHistoryEntries(COPY, List.of(new HistoryEntry(7, originId, 0, 0, HistoryEntry.NO_ID, 0)));
+        site.catalog.set(new TopicCatalog(true, Map.of(), Map.of(), Map.of("other", "reserved")));
+        site.advanceSeconds(1);
+
+        site.catalog.set(catalog);
+        site.advanceSeconds(1);
+        HistoryPosition position = new HistoryPosition(originId, 0, 100, 7);
+        translator.translatePosition(COPY, position, null, 0, 0);
+        site.advanceSeconds(2);
+
+        assertThat(translator.translatePosition(COPY, position, null, 0, 0))
+                .isEqualTo(new LocalPosition(11, Kind.EXACT));
     }
 
     @Test

@@ -34,9 +34,21 @@ final class ReceivedChains {
     }
 
     void retainTopics(TopicCatalog catalog) {
-        chainsByPartition
-                .keySet()
-                .removeIf(partition -> !catalog.exportedTopics().containsKey(partition.topic())
-                        && !catalog.remoteTopics().containsKey(partition.topic()));
+        chainsByPartition.keySet().removeIf(partition -> !hasTopic(catalog, partition));
+    }
+
+    /** Removes the chains of the topics in {@code catalog}, and passes them to {@code action}, the earliest first. */
+    void drainTopics(TopicCatalog catalog, BiConsumer<TopicPartition, List<HistoryEntry>> action) {
+        chainsByPartition.forEach((partition, chains) -> {
+            for (int index = hasTopic(catalog, partition) ? chains.size() - 1 : -1; index >= 0; index--) {
+                action.accept(partition, chains.get(index));
+            }
+        });
+        chainsByPartition.keySet().removeIf(partition -> hasTopic(catalog, partition));
+    }
+
+    private static boolean hasTopic(TopicCatalog catalog, TopicPartition partition) {
+        return catalog.exportedTopics().containsKey(partition.topic())
+                || catalog.remoteTopics().containsKey(partition.topic());
     }
 }

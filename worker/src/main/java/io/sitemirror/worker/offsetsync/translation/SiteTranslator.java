@@ -68,6 +68,7 @@ public final class SiteTranslator implements OffsetTranslator {
     private final EpochMonitor epochMonitor;
     private final SyncStore store;
     private final ReceivedChains receivedChains = new ReceivedChains();
+    private final ReceivedChains deferredChains = new ReceivedChains();
     private final OriginHistories assigner;
     private final HeaderCache.Budget headerBudget;
     private final ProblemRegistry problems;
@@ -258,6 +259,23 @@ public final class SiteTranslator implements OffsetTranslator {
     public synchronized void addHistoryEntries(TopicPartition partition, List<HistoryEntry> entries) {
         receivedChains.addChain(partition, entries);
         storeHistoryEntries(partition, entries);
+    }
+
+    @Override
+    public synchronized void deferHistoryEntries(TopicPartition partition, List<HistoryEntry> entries) {
+        if (catalog.remoteTopics().containsKey(partition.topic())) {
+            addEntriesIfAdopted(partition, entries);
+        } else {
+            deferredChains.addChain(partition, entries);
+        }
+    }
+
+    /** Any other copy gets its history with its first records. */
+    private void addEntriesIfAdopted(TopicPartition partition, List<HistoryEntry> entries) {
+        RemoteTopic copy = catalog.remoteTopics().get(partition.topic());
+        if (copy != null && copy.adoptedPrefixes().containsKey(partition.partition())) {
+            addHistoryEntries(partition, entries);
+        }
     }
 
     private void storeHistoryEntries(TopicPartition partition, List<HistoryEntry> entries) {
@@ -527,6 +545,7 @@ public final class SiteTranslator implements OffsetTranslator {
                 leaderEpochs.removeTopic(partition.topic());
             }
         }
+        deferredChains.drainTopics(topics, this::addEntriesIfAdopted);
         notifyDeferredPartitions();
         if (preloading) {
             preloadTopics();

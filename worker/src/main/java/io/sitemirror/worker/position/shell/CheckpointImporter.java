@@ -68,6 +68,8 @@ final class CheckpointImporter {
     void importRow(String sender, CheckpointDecoder.Row row) {
         if (!row.history().isEmpty() && table.getScope().includesPartition(row.partition())) {
             offsets.addHistoryEntries(row.partition(), row.history());
+        } else if (!row.history().isEmpty()) {
+            offsets.deferHistoryEntries(row.partition(), row.history());
         }
         TrackedGroup group = table.findOrCreateGroup(row.group());
         if (group == null) {
