@@ -32,6 +32,6 @@ appends them in transactions, and stores an adoption with the peer's origin end.
 
 **Cost.** A copy gets its later records only after the adopted ones. The leader transfers four topics at once, in pages of 3 MiB with one connection each, inside the link's budget. In one run with all sites on three cores, 45 MB of one topic took 12 s after a kill of the leader. A long link was not measured.
 
-**What remains.** A copy that is writable before its origin is declared lost, or whose running origin has deleted the records, still only reports them. Of several peers, the one whose adoption reaches furthest serves a partition, even if another has retained older records.
+**What remains.** A copy that is writable before its origin is declared lost, or whose running origin has deleted the records, still only reports them. Of several peers, [one serves a partition](transfer-omits-older-adopted-records.md).
 
 **Tests.** `PeerAdoptionIT` and `RelayedTopicsTest.peerMarksAnAdoptedCopyOnceItsOriginIsLost`. `AdoptedSurvivorTest.replacementSiteReportsTheAdoptedRecordsThatItLacks` covers the report, and `replacementSiteGetsTheAdoptedRecords`, which is expected to fail, the remaining case.

@@ -144,7 +144,7 @@ final class Worker {
                 new MirrorMakerAdopter(
                         admin, clients, origin -> config.get().migration().getConnector(origin, site)),
                 register(new PeerRecordAdopter(
-                        admin, clients, AdoptedRecordService.createClient(transport, membership))),
+                        admin, clients, catalogStore, AdoptedRecordService.createClient(transport, membership))),
                 retention::getLimits,
                 retention::findFormerTopics,
                 (origin, compacted) -> DigestService.findCompactedTopics(transport, membership, origin, compacted),

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.zip.CRC32C;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.Header;
@@ -66,6 +67,9 @@ final class AdoptedRecordPages {
                 .setMaxTimestamp(prefix.maxTimestamp())
                 .setCodec(builder.codec.isEmpty() ? "none" : builder.codec)
                 .setNextOffset(builder.nextOffset)
+                .setCopyEndOffset(prefix.copyEndOffset())
+                .setFirstTimestamp(builder.firstTimestamp)
+                .setFirstRecordChecksum(builder.firstRecordChecksum)
                 .setPageSize(page.length)
                 .setPagePart(ByteString.copyFrom(page, partStart, Math.min(MAX_PART_BYTES, page.length - partStart)))
                 .build();
@@ -128,6 +132,8 @@ final class AdoptedRecordPages {
         private String codec = "";
         private long nextOffset;
         private long size;
+        private long firstTimestamp = Long.MAX_VALUE;
+        private int firstRecordChecksum;
 
         PageBuilder(boolean probe, long endOffset) {
             this.probe = probe;
@@ -145,6 +151,12 @@ final class AdoptedRecordPages {
         @Override
         public boolean handleRecord(TopicPartition partition, LogRecord record) {
             AdoptedRecordPage.Entry entry = encodeRecord(record);
+            if (probe) {
+                CRC32C checksum = new CRC32C();
+                checksum.update(entry.toByteArray());
+                firstRecordChecksum = (int) checksum.getValue();
+                firstTimestamp = record.timestamp();
+            }
             size += entry.getSerializedSize() + ENTRY_OVERHEAD_BYTES;
             if (probe || (size > MAX_PAGE_BYTES && page.getRecordsCount() > 0)) {
                 nextOffset = record.offset();

@@ -9,6 +9,7 @@ import io.sitemirror.worker.proto.AdoptedRecordsResponse;
 import io.sitemirror.worker.proto.AdoptionProgress;
 import io.sitemirror.worker.topic.AdoptedPrefix;
 import io.sitemirror.worker.topic.CopyConfigs;
+import io.sitemirror.worker.topic.CopyRequirements;
 import io.sitemirror.worker.topic.TopicNames;
 import io.sitemirror.worker.topic.admin.TopicAdmin;
 import io.sitemirror.worker.topic.reconcile.PeerAdopter;
@@ -52,15 +53,21 @@ final class AdoptedRecordTransfer {
 
     private final Admin admin;
     private final KafkaClients clients;
+    private final CopyRequirements requirements;
     private final PeerRecordAdopter.PeerClient peers;
     private final PeerAdopter.Candidate candidate;
 
     private record Commit(long peerOffset, AdoptionProgress progress) {}
 
     AdoptedRecordTransfer(
-            Admin admin, KafkaClients clients, PeerRecordAdopter.PeerClient peers, PeerAdopter.Candidate candidate) {
+            Admin admin,
+            KafkaClients clients,
+            CopyRequirements requirements,
+            PeerRecordAdopter.PeerClient peers,
+            PeerAdopter.Candidate candidate) {
         this.admin = admin;
         this.clients = clients;
+        this.requirements = requirements;
         this.peers = peers;
         this.candidate = candidate;
     }
@@ -110,11 +117,15 @@ final class AdoptedRecordTransfer {
                 return false;
             }
         }
-        return CopyConfigs.isCopyConfig(new TopicAdmin(admin, clients)
+        return CopyConfigs.isCopyConfig(fetchConfigs());
+    }
+
+    private Map<String, String> fetchConfigs() {
+        return new TopicAdmin(admin, clients)
                 .describeConfigs(List.of(candidate.name()), (name, failure) -> {
                     throw failure;
                 })
-                .getOrDefault(candidate.name(), Map.of()));
+                .getOrDefault(candidate.name(), Map.of());
     }
 
     /** Returns the peers that retain adopted records, by partition index. */
@@ -131,14 +142,15 @@ final class AdoptedRecordTransfer {
         return holders;
     }
 
-    /** Returns the start of a transfer from the peer whose adopted records reach furthest, or null if none retains any. */
+    /** Returns the start of a transfer from the peer that retains the oldest adopted record, or null if none retains any. */
     private @Nullable AdoptionProgress selectPeer(TopicPartition partition, List<String> holders) throws IOException {
         AdoptionProgress selected = null;
+        AdoptedRecordsResponse selectedProbe = null;
         for (String peer : holders) {
             AdoptedRecordsResponse response = peers.sendRequest(
                     peer, createRequest(partition).setProbe(true).build());
-            if (response.getHasRecords()
-                    && (selected == null || response.getOriginEndOffset() > selected.getOriginEndOffset())) {
+            if (response.getHasRecords() && (selectedProbe == null || isPreferred(response, selectedProbe))) {
+                selectedProbe = response;
                 selected = AdoptionProgress.newBuilder()
                         .setVersion(AdoptedRecordService.VERSION)
                         .setLocalTopicId(TopicIds.toProto(candidate.topicId()))
@@ -152,6 +164,25 @@ final class AdoptedRecordTransfer {
             }
         }
         return selected;
+    }
+
+    /**
+     * Compares two peers' probes. The earlier start decides, because nothing can precede the transferred records later. The sink
+     * copies or reports those after them. Adopted records have no origin offset, so timestamps and counts show the earlier start.
+     */
+    private static boolean isPreferred(AdoptedRecordsResponse probe, AdoptedRecordsResponse other) {
+        if (probe.getFirstRecordChecksum() == other.getFirstRecordChecksum()
+                && probe.getFirstTimestamp() == other.getFirstTimestamp()
+                && probe.getOriginEndOffset() != other.getOriginEndOffset()) {
+            return probe.getOriginEndOffset() > other.getOriginEndOffset();
+        }
+        return probe.getFirstTimestamp() == other.getFirstTimestamp()
+                ? estimateOriginStart(probe) < estimateOriginStart(other)
+                : probe.getFirstTimestamp() < other.getFirstTimestamp();
+    }
+
+    private static long estimateOriginStart(AdoptedRecordsResponse probe) {
+        return probe.getOriginEndOffset() - (probe.getCopyEndOffset() - probe.getNextOffset());
     }
 
     /** Returns the final progress. It continues the stored one, or else begins with {@code start}. */
@@ -202,7 +233,9 @@ final class AdoptedRecordTransfer {
             page = page.concat(part.getPagePart());
         }
         Commit next = new Commit(response.getNextOffset(), progress);
-        commitRecords(producer, partition, AdoptedRecordPages.decodePage(page, partition), next);
+        List<ProducerRecord<byte[], byte[]>> records = AdoptedRecordPages.decodePage(page, partition);
+        new TransferLimits(candidate, fetchConfigs()).checkRecords(records, progress.getCodec(), requirements);
+        commitRecords(producer, partition, records, next);
         return next;
     }
 
@@ -284,7 +317,7 @@ final class AdoptedRecordTransfer {
                 ProducerConfig.COMPRESSION_TYPE_CONFIG,
                 codec,
                 ProducerConfig.BATCH_SIZE_CONFIG,
-                128 << 10,
+                new TransferLimits(candidate, fetchConfigs()).getBatchSize(),
                 // The topic's limit applies, and the page bounds the memory.
                 ProducerConfig.MAX_REQUEST_SIZE_CONFIG,
                 Integer.MAX_VALUE,

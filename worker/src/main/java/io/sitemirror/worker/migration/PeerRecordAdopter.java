@@ -5,6 +5,7 @@ import io.sitemirror.worker.proto.AdoptedRecordsRequest;
 import io.sitemirror.worker.proto.AdoptedRecordsResponse;
 import io.sitemirror.worker.runtime.DaemonThreads;
 import io.sitemirror.worker.runtime.FaultHandler;
+import io.sitemirror.worker.topic.CopyRequirements;
 import io.sitemirror.worker.topic.reconcile.PeerAdopter;
 import java.io.IOException;
 import java.time.Duration;
@@ -42,11 +43,13 @@ public final class PeerRecordAdopter implements PeerAdopter, AutoCloseable {
     private final Map<String, Job> jobs = new ConcurrentHashMap<>();
     private final Admin admin;
     private final KafkaClients clients;
+    private final CopyRequirements requirements;
     private final PeerClient peers;
 
-    public PeerRecordAdopter(Admin admin, KafkaClients clients, PeerClient peers) {
+    public PeerRecordAdopter(Admin admin, KafkaClients clients, CopyRequirements requirements, PeerClient peers) {
         this.admin = admin;
         this.clients = clients;
+        this.requirements = requirements;
         this.peers = peers;
         threads.allowCoreThreadTimeOut(true);
     }
@@ -99,7 +102,12 @@ public final class PeerRecordAdopter implements PeerAdopter, AutoCloseable {
 
         void runTransfer() {
             try {
-                result = new AdoptedRecordTransfer(admin, clients, this::sendRequest, candidate).transferRecords();
+                result = new AdoptedRecordTransfer(admin, clients, requirements, this::sendRequest, candidate)
+                        .transferRecords();
+            } catch (TransferLimits.UnmetRequirementException e) {
+                result = new Pending(
+                        "The copy first receives the records that other sites have adopted. " + e.getMessage() + ".",
+                        true);
             } catch (IOException | KafkaException e) {
                 result = new Pending("The records that other sites have adopted cannot be copied: " + e);
             }
@@ -116,7 +124,8 @@ public final class PeerRecordAdopter implements PeerAdopter, AutoCloseable {
             if (request.getOffset() > 0) {
                 pending = new Pending(
                         "The copy first receives the records that site %s has adopted. Partition %d is at offset %d there."
-                                .formatted(peer, request.getPartition(), request.getOffset()));
+                                .formatted(peer, request.getPartition(), request.getOffset()),
+                        pending.requiresConfigs());
             }
             return response;
         }

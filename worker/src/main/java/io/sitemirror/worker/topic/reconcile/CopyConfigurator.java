@@ -68,7 +68,9 @@ final class CopyConfigurator {
 
     /** Returns whether {@code copy}, which is no longer exported, needs an update. Its configs are otherwise the operator's. */
     boolean lacksProtection(RemoteTopic copy) {
-        if (copy.compactsForOrigin()) {
+        if (copy.compactsForOrigin()
+                || context.store().getState().getRequiredBatchSize(copy.name()) > copy.maxMessageBytes()
+                || context.store().getState().findSuspension(copy.name()) != null) {
             return true;
         }
         Map<String, Long> keptLimits = context.store().getState().getKeptLimits(copy.name(), copy.topicId());

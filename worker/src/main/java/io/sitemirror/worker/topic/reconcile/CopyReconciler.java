@@ -146,7 +146,7 @@ final class CopyReconciler {
                 }
             }
         });
-        entries.addAll(updateCopies(state, existingCopies, formerTopics));
+        entries.addAll(updateCopies(state, existingCopies, transfers.receivingCopies(), formerTopics));
         entries.replaceAll(entry -> entry instanceof Copy copy
                         && unprotectedNames.contains(copy.topic().name())
                 ? new Copy(copy.topic().withAclsMissing(true))
@@ -355,9 +355,12 @@ final class CopyReconciler {
         return null;
     }
 
-    /** Adds partitions and alters configs where necessary, and returns the resulting entries. */
+    /** Adds partitions and alters configs where necessary, and returns the resulting entries. {@code reservedCopies} get only configs. */
     private List<CatalogEntry> updateCopies(
-            CatalogState state, Map<String, ExistingCopy> copies, Map<String, FormerTopics> formerTopics) {
+            CatalogState state,
+            Map<String, ExistingCopy> copies,
+            Map<String, ExistingCopy> reservedCopies,
+            Map<String, FormerTopics> formerTopics) {
         Function<String, Local> getLocal = name -> Objects.requireNonNull(state.getLocal(name));
         Map<String, ExistingCopy> configuredCopies = new HashMap<>(copies);
         configuredCopies
@@ -365,6 +368,7 @@ final class CopyReconciler {
                 .removeIf(entry -> !entry.getValue().exported()
                         && !configurator.lacksProtection(
                                 Objects.requireNonNull(findWritableCopy(state, entry.getKey()))));
+        configuredCopies.putAll(reservedCopies);
         Map<String, Integer> messageLimits = configurator.updateConfigs(configuredCopies);
         Map<String, Integer> partitionCounts = new HashMap<>();
         copies.forEach((name, copy) -> {

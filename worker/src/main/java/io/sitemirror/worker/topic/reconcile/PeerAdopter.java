@@ -29,8 +29,16 @@ public interface PeerAdopter {
     /** The topic must be created, and stay reserved. */
     record TopicMissing() implements Progress {}
 
-    /** The copy must be neither created nor written in this cycle. */
-    record Pending(String cause) implements Progress {}
+    /**
+     * The copy must be neither created nor written in this cycle.
+     *
+     * @param requiresConfigs whether the topic is proven to be the copy, and its configs must follow the catalog's requirements
+     */
+    record Pending(String cause, boolean requiresConfigs) implements Progress {
+        public Pending(String cause) {
+            this(cause, false);
+        }
+    }
 
     /** The copy continues after {@code prefixes}, which is keyed by partition index. */
     record Complete(Map<Integer, AdoptedPrefix> prefixes) implements Progress {}

@@ -7,6 +7,7 @@ import io.sitemirror.worker.topic.catalog.CatalogEntry.Local;
 import io.sitemirror.worker.topic.catalog.CatalogState;
 import io.sitemirror.worker.topic.export.RelayedTopics.RelayedTopic;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -20,13 +21,14 @@ record PeerAdoptionStep(ReconcilerContext context, PeerAdopter adopter) {
      * The copies that must not become writable in this cycle.
      *
      * @param missingNames those of {@code deferredNames} whose topics must be created
+     * @param receivingCopies those whose transfers have requested other configs, by name
      */
-    record Result(Set<String> deferredNames, Set<String> missingNames) {}
+    record Result(Set<String> deferredNames, Set<String> missingNames, Map<String, ExistingCopy> receivingCopies) {}
 
     /** Advances the copies of {@code origins}, which are not writable and are keyed by the copy's name. */
     Result adoptCopies(Map<String, OriginTopic> origins, List<RelayedTopic> relayedTopics) {
         CatalogState state = context.store().getState();
-        Result result = new Result(new HashSet<>(), new HashSet<>());
+        Result result = new Result(new HashSet<>(), new HashSet<>(), new HashMap<>());
         List<Adoption> adoptions = new ArrayList<>();
         if (origins.isEmpty()) {
             return result;
@@ -61,6 +63,9 @@ record PeerAdoptionStep(ReconcilerContext context, PeerAdopter adopter) {
                 result.missingNames().add(name);
             } else if (progress instanceof PeerAdopter.Pending pending) {
                 result.deferredNames().add(name);
+                if (local != null && pending.requiresConfigs()) {
+                    result.receivingCopies().put(name, new ExistingCopy(topicId, origin, null, true, true));
+                }
                 context.problems()
                         .report(
                                 "adoption_deferred",

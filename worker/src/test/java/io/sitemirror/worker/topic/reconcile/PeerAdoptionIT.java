@@ -1,5 +1,6 @@
 package io.sitemirror.worker.topic.reconcile;
 
+import static io.sitemirror.testing.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginPosition;
@@ -12,6 +13,7 @@ import io.sitemirror.worker.proto.AdoptedRecordsRequest;
 import io.sitemirror.worker.runtime.ObservableValue;
 import io.sitemirror.worker.status.Problem;
 import io.sitemirror.worker.topic.AdoptedPrefix;
+import io.sitemirror.worker.topic.CopyRetention;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
@@ -38,6 +40,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Harbor replaces the lost North. One broker has both its copies and East's, whose names start with {@code peer-}. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -50,6 +54,8 @@ class PeerAdoptionIT {
     private final ReconcilerFixture harbor = new ReconcilerFixture();
     private final ObservableValue<TopicCatalog> eastCatalog = new ObservableValue<>(TopicCatalog.NOT_LOADED);
     private final AdoptedRecordService east = new AdoptedRecordService(harbor.config, eastCatalog, harbor.clients);
+    private final ObservableValue<TopicCatalog> southCatalog = new ObservableValue<>(TopicCatalog.NOT_LOADED);
+    private final AdoptedRecordService south = new AdoptedRecordService(harbor.config, southCatalog, harbor.clients);
     private final Random random = new Random(1);
     private volatile Predicate<AdoptedRecordsRequest> isFailing;
     private PeerRecordAdopter adopter;
@@ -70,6 +76,7 @@ class PeerAdoptionIT {
     @AfterAll
     void stopBroker() throws Exception {
         east.close();
+        south.close();
         harbor.close();
     }
 
@@ -96,6 +103,69 @@ class PeerAdoptionIT {
                 .isEqualTo(Map.of(1, new AdoptedPrefix(getEndOffset("north.orders"), ORIGIN_END, 9)));
         harbor.runCyclesUntil(
                 () -> assertThat(harbor.findProblems("north.orders")).isEmpty());
+    }
+
+    @Test
+    void copyAcceptsAdoptedRecordsFromBeforeItsOriginLoweredTheSizeLimit() {
+        int[] valueSizes = new int[40];
+        Arrays.fill(valueSizes, 5_000);
+        valueSizes[30] = 200_000;
+        offerCopy("lowered", Map.of("max.message.bytes", "50000"), valueSizes);
+
+        waitForCopy("north.lowered");
+
+        assertThat(readRecords("north.lowered")).isEqualTo(readRecords("peer-lowered"));
+    }
+
+    @Test
+    void copyAcceptsAdoptedRecordsFromBeforeItsOriginWasCompacted() {
+        offerCopy("keyless", Map.of("cleanup.policy", "compact", "retention.ms", "1000"), 20, 10);
+
+        waitForCopy("north.keyless");
+
+        assertThat(readRecords("north.keyless")).isEqualTo(readRecords("peer-keyless"));
+        waitForConfigs("north.keyless", Map.of("cleanup.policy", "delete", "retention.ms", "-1"));
+        harbor.clockOffset = harbor.clockOffset.plusMinutes(2);
+        waitForConfigs("north.keyless", Map.of("cleanup.policy", "compact"));
+        assertThat(CopyRetention.isCompactionPaused(harbor.describeConfigs("north.keyless")))
+                .isTrue();
+    }
+
+    @Test
+    void writableCopyOfALostOriginFollowsTheRequirementsOfItsSink() {
+        Map<String, String> configs = Map.of("max.message.bytes", "50000", "cleanup.policy", "compact");
+        harbor.relayedTopics.add(
+                new RelayedTopic(new OriginTopic("north", "plain", new Uuid(1, 2), 1, configs), "east", true));
+        waitForCopy("north.plain");
+        harbor.runCyclesUntil(
+                () -> assertThat(waitForCopy("north.plain").exported()).isFalse());
+
+        harbor.store.requireBatchSize("north.plain", 8_000_000);
+        waitForConfigs("north.plain", Map.of("max.message.bytes", "9001024"));
+        harbor.store.requireKeylessRecords("north.plain");
+        waitForConfigs("north.plain", Map.of("cleanup.policy", "delete", "retention.ms", "-1"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"later, 2000, 10", "simultaneous, 1000, 10", "further, 2000, 12"})
+    void copyTakesThePeerThatRetainsOlderRecords(String name, long secondTimestamp, int eastEndOffset) {
+        offerTrimmedAndCompleteCopies(name, secondTimestamp, eastEndOffset);
+
+        waitForCopy("north." + name);
+
+        assertThat(readRecords("north." + name)).isEqualTo(readRecords("south-" + name));
+    }
+
+    @Test
+    void copyTakesThePeerThatRetainsOlderRecordsWithLaterTimestamps() {
+        offerTrimmedAndCompleteCopies("unordered", 500, 10);
+
+        waitForCopy("north.unordered");
+
+        expectFailure(
+                "transfer-omits-older-adopted-records",
+                "Expected size: 10 but was: 5",
+                () -> assertThat(readRecords("north.unordered")).hasSize(10));
     }
 
     @Test
@@ -149,23 +219,61 @@ class PeerAdoptionIT {
     }
 
     private void startLeader() {
-        adopter = new PeerRecordAdopter(harbor.admin, harbor.clients, (peer, request) -> {
+        adopter = new PeerRecordAdopter(harbor.admin, harbor.clients, harbor.store, (peer, request) -> {
             if (isFailing.test(request)) {
                 throw new IOException("The link is cut");
             }
-            return east.answerRequest("harbor", request);
+            return (peer.equals("east") ? east : south).answerRequest("harbor", request);
         });
         harbor.peerAdopter = adopter;
     }
 
-    /** East has adopted a tombstone and values of {@code valueSizes} bytes in the second of two partitions. */
+    /** South has adopted 10 records, and East has deleted the first 5. The others have {@code secondTimestamp}. */
+    private void offerTrimmedAndCompleteCopies(String name, long secondTimestamp, int eastEndOffset) {
+        OriginTopic origin = new OriginTopic("north", name, ORIGIN_END.topicId(), 2, CONFIGS);
+        for (String peer : List.of("east", "south")) {
+            String peerName = peer + "-" + name;
+            int endOffset = peer.equals("east") ? eastEndOffset : 10;
+            Uuid topicId = harbor.createTopic(peerName, 2);
+            harbor.setConfigs(
+                    peerName,
+                    Map.of(
+                            "retention.ms",
+                            "-1",
+                            "message.timestamp.type",
+                            "CreateTime",
+                            "message.timestamp.before.max.ms",
+                            Long.toString(Long.MAX_VALUE - 1)));
+            try (KafkaProducer<byte[], byte[]> producer = createProducer()) {
+                for (byte index = 0; index < endOffset; index++) {
+                    TopicAdmin.getResult(producer.send(new ProducerRecord<>(
+                            peerName, 1, index < 5 ? 1_000 : secondTimestamp, null, new byte[] {index})));
+                }
+            }
+            OriginPosition originEnd = new OriginPosition(origin.topicId(), OriginPosition.UNKNOWN_EPOCH, endOffset);
+            RemoteTopic copy = new RemoteTopic(origin, peerName, topicId, 2, 10_000_000, false)
+                    .withAdoptedPrefixes(Map.of(1, new AdoptedPrefix(endOffset, originEnd, 9)));
+            (peer.equals("east") ? eastCatalog : southCatalog)
+                    .set(new TopicCatalog(true, Map.of(), Map.of("north." + name, copy), Map.of()));
+            harbor.relayedTopics.add(new RelayedTopic(origin, peer, true, false, true));
+        }
+        TopicAdmin.getResult(harbor.admin
+                .deleteRecords(Map.of(new TopicPartition("east-" + name, 1), RecordsToDelete.beforeOffset(5)))
+                .all());
+    }
+
     private OriginTopic offerCopy(String name, int... valueSizes) {
+        return offerCopy(name, CONFIGS, valueSizes);
+    }
+
+    /** East has adopted a tombstone and values of {@code valueSizes} bytes in the second of two partitions. */
+    private OriginTopic offerCopy(String name, Map<String, String> originConfigs, int... valueSizes) {
         String peerName = "peer-" + name;
         Uuid topicId = harbor.createTopic(peerName, 2);
         harbor.setConfigs(peerName, CONFIGS);
         appendRecords(peerName, -1);
         appendRecords(peerName, valueSizes);
-        OriginTopic origin = new OriginTopic("north", name, ORIGIN_END.topicId(), 2, CONFIGS);
+        OriginTopic origin = new OriginTopic("north", name, ORIGIN_END.topicId(), 2, originConfigs);
         RemoteTopic copy = new RemoteTopic(origin, peerName, topicId, 2, 10_000_000, false)
                 .withAdoptedPrefixes(Map.of(1, new AdoptedPrefix(1 + valueSizes.length, ORIGIN_END, 9)));
         eastCatalog.set(new TopicCatalog(true, Map.of(), Map.of("north." + name, copy), Map.of()));
@@ -173,11 +281,14 @@ class PeerAdoptionIT {
         return origin;
     }
 
-    private void appendRecords(String topic, int... valueSizes) {
+    private KafkaProducer<byte[], byte[]> createProducer() {
         Map<String, Object> properties = new HashMap<>(harbor.kafka.getClientProperties());
         properties.put("max.request.size", 10_000_000);
-        try (KafkaProducer<byte[], byte[]> producer =
-                new KafkaProducer<>(properties, new ByteArraySerializer(), new ByteArraySerializer())) {
+        return new KafkaProducer<>(properties, new ByteArraySerializer(), new ByteArraySerializer());
+    }
+
+    private void appendRecords(String topic, int... valueSizes) {
+        try (KafkaProducer<byte[], byte[]> producer = createProducer()) {
             for (int size : valueSizes) {
                 ProducerRecord<byte[], byte[]> record = new ProducerRecord<>(
                         topic,
@@ -201,6 +312,10 @@ class PeerAdoptionIT {
         harbor.runCyclesUntil(
                 () -> assertThat(harbor.getCatalog().remoteTopics()).containsKey(name));
         return harbor.getCatalog().remoteTopics().get(name);
+    }
+
+    private void waitForConfigs(String name, Map<String, String> expected) {
+        harbor.runCyclesUntil(() -> assertThat(harbor.describeConfigs(name)).containsAllEntriesOf(expected));
     }
 
     private long getEndOffset(String topic) {
