@@ -26,7 +26,7 @@ appends them in transactions, and stores an adoption with the peer's origin end.
 | The leader changes | The topic has one transactional ID, and each transaction commits the peer's next offset for the group `__sitemirror.adoption`. The successor fences, and continues there. An aborted page is a duplicate for `read_uncommitted` consumers. |
 | A former leader finishes late | The last commit stores the local end, so it finds the same prefix. |
 | The peer is unreachable, or has replaced its copy | The copy waits with `adoption_deferred`. Deleting it starts again. |
-| An application or an operator has created the topic | It gets no record: it must be reserved, have the workers' configs, and have a commit in each partition that is not empty. |
+| An application or an operator has created the topic | It gets records only if it is reserved, and is [empty](deleted-transfer-auto-creates-copy.md) or has the workers' configs and a commit in each partition that is not empty. |
 | One peer has the topic without an adoption | No transfer starts, because that peer serves the records with their headers. |
 | The peers run release 0.3.0 | They mark nothing, and the records are reported as before. They ignore the mark of a newer peer. |
 

@@ -81,6 +81,13 @@ final class AdoptedRecordTransfer {
             return findHolders().isEmpty() ? new PeerAdopter.Unneeded() : new PeerAdopter.TopicMissing();
         }
         if (!isReservedCopy(partitions)) {
+            // A client can have made the brokers create it, also this class's producer after a deletion.
+            if (!candidate.configured()
+                    && partitions.stream()
+                            .allMatch(partition -> fetchEndOffset(partition, IsolationLevel.READ_UNCOMMITTED) == 0)
+                    && !findHolders().isEmpty()) {
+                throw new TransferLimits.UnmetRequirementException("The empty topic waits for the configs of a copy");
+            }
             return new PeerAdopter.Unneeded();
         }
         Map<Integer, List<String>> holders = findHolders();

@@ -58,7 +58,9 @@ public final class PeerRecordAdopter implements PeerAdopter, AutoCloseable {
     public Progress advanceTransfer(Candidate candidate) {
         Job job = jobs.get(candidate.name());
         Progress result = job == null ? null : job.result;
-        boolean sameTopic = job != null && job.candidate.topicId().equals(candidate.topicId());
+        boolean sameTopic = job != null
+                && job.candidate.topicId().equals(candidate.topicId())
+                && job.candidate.origin().partitionCount() == candidate.origin().partitionCount();
         if (job != null && result == null) {
             job.renewLease(sameTopic);
             return job.pending;

@@ -68,7 +68,7 @@ final class CopyReconciler {
     CopyReconciler(ReconcilerContext context, CopyAdopter adopter, PeerAdopter peerAdopter, CompactionPauses pauses) {
         this.context = context;
         adoption = new AdoptionStep(context, adopter);
-        peerAdoption = new PeerAdoptionStep(context, peerAdopter);
+        peerAdoption = new PeerAdoptionStep(context, peerAdopter, new HashSet<>());
         configurator = new CopyConfigurator(context, pauses);
     }
 
@@ -355,7 +355,7 @@ final class CopyReconciler {
         return null;
     }
 
-    /** Adds partitions and alters configs where necessary, and returns the resulting entries. {@code reservedCopies} get only configs. */
+    /** Adds partitions and alters configs where necessary, and returns the resulting entries. {@code reservedCopies} stay reserved. */
     private List<CatalogEntry> updateCopies(
             CatalogState state,
             Map<String, ExistingCopy> copies,
@@ -371,7 +371,9 @@ final class CopyReconciler {
         configuredCopies.putAll(reservedCopies);
         Map<String, Integer> messageLimits = configurator.updateConfigs(configuredCopies);
         Map<String, Integer> partitionCounts = new HashMap<>();
-        copies.forEach((name, copy) -> {
+        Map<String, ExistingCopy> allCopies = new HashMap<>(copies);
+        allCopies.putAll(reservedCopies);
+        allCopies.forEach((name, copy) -> {
             int partitionCount = Math.max(
                     copy.exported() ? copy.origin().partitionCount() : 0,
                     formerTopics.getOrDefault(name, FormerTopics.NONE).partitionCount());
@@ -382,7 +384,7 @@ final class CopyReconciler {
         Set<String> extendedNames = context.admin()
                 .createPartitions(partitionCounts, context.problems().createFailureHandler("Alter"));
         List<CatalogEntry> entries = new ArrayList<>();
-        copies.forEach((name, copy) -> {
+        allCopies.forEach((name, copy) -> {
             OriginTopic origin = copy.origin();
             Local local = getLocal.apply(name);
             if (extendedNames.contains(name)) {
@@ -391,7 +393,11 @@ final class CopyReconciler {
                 entries.add(local);
             }
             RemoteTopic stored = findWritableCopy(state, name);
-            if (messageLimits.containsKey(name)) {
+            if (reservedCopies.containsKey(name)) {
+                if (messageLimits.containsKey(name)) {
+                    peerAdoption.configuredTopicIds().add(copy.topicId());
+                }
+            } else if (messageLimits.containsKey(name)) {
                 entries.add(setCompactionPaused(
                         Copy.create(
                                 origin,

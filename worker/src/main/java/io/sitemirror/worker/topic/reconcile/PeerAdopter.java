@@ -17,8 +17,9 @@ public interface PeerAdopter {
      *
      * @param topicId that of the local topic, or zero if it does not exist
      * @param peers the sites whose copies have adopted records
+     * @param configured whether this leader has set the topic's configs for a {@link Pending} result
      */
-    record Candidate(String name, Uuid topicId, OriginTopic origin, List<String> peers) {}
+    record Candidate(String name, Uuid topicId, OriginTopic origin, List<String> peers, boolean configured) {}
 
     /** The state of one candidate. */
     sealed interface Progress {}
@@ -32,7 +33,7 @@ public interface PeerAdopter {
     /**
      * The copy must be neither created nor written in this cycle.
      *
-     * @param requiresConfigs whether the topic is proven to be the copy, and its configs must follow the catalog's requirements
+     * @param requiresConfigs whether the topic is empty or proven to be the copy, and its configs must follow the catalog's requirements
      */
     record Pending(String cause, boolean requiresConfigs) implements Progress {
         public Pending(String cause) {

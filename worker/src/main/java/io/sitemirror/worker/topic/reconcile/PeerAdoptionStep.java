@@ -15,8 +15,12 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.Uuid;
 
-/** Stores the results of a {@link PeerAdopter}. An adoption is durable before its copy becomes writable. */
-record PeerAdoptionStep(ReconcilerContext context, PeerAdopter adopter) {
+/**
+ * Stores the results of a {@link PeerAdopter}. An adoption is durable before its copy becomes writable.
+ *
+ * @param configuredTopicIds the reserved topics that have got a copy's configs, to which the caller adds
+ */
+record PeerAdoptionStep(ReconcilerContext context, PeerAdopter adopter, Set<Uuid> configuredTopicIds) {
     /**
      * The copies that must not become writable in this cycle.
      *
@@ -31,6 +35,7 @@ record PeerAdoptionStep(ReconcilerContext context, PeerAdopter adopter) {
         Result result = new Result(new HashSet<>(), new HashSet<>(), new HashMap<>());
         List<Adoption> adoptions = new ArrayList<>();
         if (origins.isEmpty()) {
+            configuredTopicIds.clear();
             return result;
         }
         Map<String, List<RelayedTopic>> offers = relayedTopics.stream()
@@ -54,8 +59,8 @@ record PeerAdoptionStep(ReconcilerContext context, PeerAdopter adopter) {
                     ? origin
                     : new OriginTopic(
                             origin.site(), origin.name(), origin.topicId(), local.partitionCount(), origin.configs());
-            PeerAdopter.Progress progress =
-                    adopter.advanceTransfer(new PeerAdopter.Candidate(name, topicId, existing, peers));
+            PeerAdopter.Progress progress = adopter.advanceTransfer(
+                    new PeerAdopter.Candidate(name, topicId, existing, peers, configuredTopicIds.contains(topicId)));
             if (progress instanceof PeerAdopter.Complete complete) {
                 adoptions.add(new Adoption(name, topicId, complete.prefixes()));
             } else if (progress instanceof PeerAdopter.TopicMissing) {

@@ -190,6 +190,28 @@ class PeerAdoptionIT {
     }
 
     @Test
+    void copyThatTheBrokersRecreateWithDefaultConfigsGetsAllAdoptedRecords() {
+        offerCopy("recreated", 20, 10);
+        isFailing = request -> request.getProbe();
+        harbor.runCyclesUntil(() -> assertThat(harbor.findProblems("north.recreated"))
+                .map(Problem::cause)
+                .anyMatch(cause -> cause.contains("link is cut")));
+        // A running transfer would wait for the deleted second partition until its request times out.
+        adopter.close();
+        harbor.peerAdopter = candidate -> new PeerAdopter.Pending("The transfer is stopped");
+        harbor.deleteTopic("north.recreated");
+        Uuid topicId = harbor.createTopic("north.recreated", 1);
+        harbor.runCyclesUntil(() -> assertThat(harbor.store.getState().getLocal("north.recreated"))
+                .isNotNull()
+                .matches(local -> local.topicId().equals(topicId)));
+        isFailing = request -> false;
+        startLeader();
+
+        assertThat(waitForCopy("north.recreated").adoptedPrefixes()).containsOnlyKeys(1);
+        assertThat(readRecords("north.recreated")).isEqualTo(readRecords("peer-recreated"));
+    }
+
+    @Test
     void topicOfAnApplicationGetsNoRecord() {
         harbor.createTopic("north.taken", 2);
         harbor.setConfigs("north.taken", CONFIGS);
