@@ -37,4 +37,4 @@ Exporting each site's subscription was rejected by reasoning: it multiplies the 
 
 **What remains.** A trial that subscribes only to a new topic with an unrelated name has the history of `GroupMovesIT.activeGroupKeepsItsPositionAndReceivesThoseOfOtherTopics`, which requires the position. A trial that joins before any checkpoint of production has arrived sets no trait.
 
-**Tests.** `TrialRunTest.productionThatDiscoversTheOnlyTopicOfATrialFindsItsLogStart` and `productionFindsTheLogStartOfANumberedSiblingThatATrialReadsAlone` failed before.
+**Tests.** `TrialRunTest.productionThatDiscoversTheOnlyTopicOfATrialFindsItsLogStart` and `productionFindsTheLogStartOfANumberedSiblingThatATrialReadsAlone` failed before. `productionFindsTheLogStartOfTheOnlyTopicToWhichATrialSubscribes` is expected to fail.

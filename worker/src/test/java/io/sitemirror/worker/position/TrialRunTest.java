@@ -265,6 +265,46 @@ class TrialRunTest extends TwoPartitionScenario {
         assertThat(fetchNewTopicPosition(north)).isEqualTo(50);
     }
 
+    /** Brokers show the same as in {@link #runThatReadsOnlyAnotherTopicIsNoTrial}, until production discovers the topic. */
+    @Test
+    void productionFindsTheLogStartOfTheOnlyTopicToWhichATrialSubscribes() {
+        joinGroup(north);
+        runProduction(2);
+        mesh.sites.forEach(site -> SeedingTest.addCopies(site, "audit"));
+        east.coordinator.setSubscribedTopics(GROUP, List.of(NEW_TOPIC.topic()));
+        east.coordinator.commitOffset(
+                GROUP, NEW_TOPIC, new OffsetAndMetadata(50 + east.getShift("harbor"), Optional.of(0), ""));
+        mesh.advanceSeconds(3);
+        leaveGroup(east);
+
+        runProduction(7);
+
+        expectFailure(
+                "trial-kept-in-other-partitions",
+                "but was: 50L",
+                () -> assertThat(fetchNewTopicPosition(north)).isZero());
+    }
+
+    /** The trial assigns production's topics, and commits only where it has read a record. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void productionFindsTheLogStartOfANewTopicThatATrialAssigns(boolean commitsEpoch) {
+        joinGroup(north);
+        runProduction(2);
+        mesh.sites.forEach(site -> SeedingTest.addCopies(site, "audit"));
+        east.coordinator.commitOffset(
+                GROUP,
+                NEW_TOPIC,
+                new OffsetAndMetadata(
+                        50 + east.getShift("harbor"), commitsEpoch ? Optional.of(0) : Optional.empty(), ""));
+
+        mesh.advanceSeconds(5);
+        assertThat(fetchNewTopicPosition(north)).isZero();
+
+        runProduction(10);
+        assertThat(fetchNewTopicPosition(north)).isZero();
+    }
+
     @Test
     void productionFindsTheLogStartOfANumberedSiblingThatATrialReadsAlone() {
         joinGroup(north);

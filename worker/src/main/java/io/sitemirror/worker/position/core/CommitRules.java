@@ -179,6 +179,12 @@ final class CommitRules {
                 || (local.movedAway && local.memberTopics.isEmpty() && !continuesRun)) {
             group.facts = group.facts.startRun(update.site);
         }
+        // A consumer without a membership shows no subscription, so it may be a trial of another site's members.
+        if (local.memberTopics.isEmpty()
+                && !position.hasOwnCommit()
+                && group.facts.traits().contains(GroupFacts.Trait.SUBSCRIBES)) {
+            group.facts = group.facts.addTrait(GroupFacts.Trait.SHARES_TOPICS);
+        }
         local.hasRemovals = false;
         local.membersUnconfirmedUntilMs = 0;
         local.movedAway = false;

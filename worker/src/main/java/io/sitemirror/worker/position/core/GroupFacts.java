@@ -48,7 +48,7 @@ public record GroupFacts(
         COMMITS_EPOCHS,
         /** It is a Kafka Streams application with internal topics. */
         STATEFUL_STREAMS,
-        /** Its members at one site have subscribed to a topic in which another site has committed. */
+        /** Its members at one site have subscribed to a topic in which another site has committed, or it has also run without members. */
         SHARES_TOPICS
     }
 
