@@ -8,7 +8,7 @@ No oracle was relaxed, and `testbed/` and `docs/guarantees.md` are unchanged. Ch
 | Test | Change | Finding | Now |
 |---|---|---|---|
 | `PositionSimulationTest`, seeds 421 and 727 | Their pins were removed, because the draws changed. | Two open bugs had no test. | Restored: seed 2284, and a scripted case in `StaleEpochRestartTest` |
-| `PositionSimulationTest`, seed 272 and history seed 180 | They passed, and are expected to fail. | Seed 180 is [a skip](bugs/raised-start-after-restored-origin.md), and 272 [a repeat](bugs/returning-consumer-restores-seed.md). Neither was documented, and neither is shown to be older than this work. | Documented, and open. See below. |
+| `PositionSimulationTest`, seed 272 and history seed 180 | They passed, and are expected to fail. | Seed 180 is [a skip](bugs/raised-start-after-restored-origin.md), and 272 [a repeat](bugs/returning-consumer-restores-seed.md). Neither was documented, and neither is shown to be older than this work. | Documented. Seed 180 was later traced to a bug that 008ca2e8 has too, and passes again. |
 | `CommitIsolationTest`, `TransactionTimeoutTest` | A dead worker's transaction may last 7 s instead of 2 s. | A deliberate [trade-off](bugs/transaction-timeout-fails-coordinator-writes.md). In a rotation the timeout is 24 s. | Kept. The known issue said 11 to 30 s, and says up to 16 or 34 s. |
 | `CpuSamplerTest` | Deleted with its code | It covered steal time, which the [probe](worker-delay-probe.md) sees only through the queues. Such a worker no longer sheds beside a single peer. | Not replaced. It is a known issue. |
 | `ResetCommandScopeTest`, forward resets | Their cases became expected failures. | Their fix caused a skip, and was [undone](bugs/forward-reset-keeps-former-topic.md). | Kept. The assertions are unchanged. |

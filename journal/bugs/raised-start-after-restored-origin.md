@@ -1,12 +1,33 @@
-# Other sites pass the deleted records of a copy that holds a lost tail
+# Other sites passed the deleted records of a replacement that ended at a lost tail's offset
 
-Open. **Found by** history seed 180, whose random draws changed when shards got spare transactional IDs.
+Partly open. **Found by** history seed 180, whose random draws changed with the work on speed. It is no regression: the scripted case skips the same records on 008ca2e8.
 
-**Symptom.** Harbor is restored. East's copy has the lost tail, and North's, whose feed was stalled, does not. The group moves to North and back, and commits offset 27 of the replacement at Harbor.
-East deletes its records up to the replacement's offset 52, and the group is started there although `failover` exits with 1. North and Harbor then pass the 24 records that nobody has processed.
+**Symptom.** Harbor is restored, and reuses a leader epoch. East's copy has the lost tail, offsets 21 to 51. The group commits offset 27 of the replacement at Harbor.
+East deletes its records before the replacement's offset 51, and the group is started there although `failover` exits with 1. North and Harbor then passed the 24 records that nobody had processed.
 
-**Cause.** Not established. The deleted records have the offsets of the tail, as in [an open skip](raised-start-in-replacement.md). The violation comes 40 s after the last fault.
+**Cause.** A position counts as in a lost tail if its last gap starts at that position. The position after East's first retained record was 52 in epoch 1, which is also where the copy's gap starts.
+`GapFinder` concluded that the log starts in the tail and has all of its replacement, and recorded no loss. A log start one record lower or higher skipped nothing.
 
-**Attempts.** No fix was tried. A scripted history in which every copy has the tail skips nothing on 008ca2e8, and nor do 600 seeds of these two episodes. Whether earlier builds have this skip is therefore unknown.
+**Fix.** If the position after the first retained record is that of a tail's end, the next record is converted too. Only a lower origin offset there shows that the log starts in the tail.
 
-**Test.** Seed 180 of `HistorySimulation` is expected to violate three oracles in `PositionSimulationTest`.
+**Cost.** One more conversion in that case. If the next offset has no record of the replacement, such as a transaction marker, a log that does start at the tail's last record counts as having lost records, and a move repeats.
+
+**Failed attempt.** Comparing the history IDs of the two positions. The scripted restore does not roll them back, so a log that starts at the tail's last record caused a repeat of 53 records.
+
+**Test.** `OriginHistoryMoveTest.originPassesNoDeletionThatEndsAtTheCoordinatesOfTheTailEnd` failed for index 59 before. History seed 180 passes.
+
+## Open: a commit at the offset of the tail's end
+
+A sweep of 75 scripted combinations of read position, log start and commit found the same ambiguity in the commit itself, with the same results on 008ca2e8.
+The group has read part of the replacement at the origin, and starts at a copy that has deleted its unread tail. If its first commit there has exactly the leader epoch and offset of the tail's end, another copy passes up to all of that tail.
+
+From reading, `shortenDeletedTails` takes such a commit for one in the tail, and leaves the tail marked as read. A fix needs a position that says on which side of a gap it is, which changes the checkpoint format, or a lookup for each such commit. Neither was tried.
+`commitAtTheCoordinatesOfTheTailEndKeepsTheDeletedTailUnread` is expected to fail.
+
+## Open: a start at the restored origin's raised log start
+
+**Found by** history seed 7002622. The scripted case skips the same records on 008ca2e8.
+
+Only East has the lost tail, and stays before it while the group reads the replacement. The origin deletes unread records, and the group starts there and commits the log start without a leader epoch. East then moves to the start of the loss, past its tail.
+The checkpoint has the loss as its only gap, and no history ID, since no retained record precedes it. Presumably East therefore cannot tell that the loss starts in the replacement, whose leader epoch the tail has too. No fix was tried.
+`startAtTheRaisedLogStartOfARestoredOriginKeepsALostTailUnread` is expected to fail.

@@ -190,6 +190,69 @@ class OriginHistoryMoveTest {
         assertThat(fetchIndex(harbor)).isLessThanOrEqualTo(raisedSite.equals("north") ? tailEndIndex : endIndex);
     }
 
+    /** Index 59 of the replacement has the leader epoch and offset of index 39, the last record of the tail. */
+    @ParameterizedTest
+    @CsvSource({"38, 99", "39, 99", "40, 99", "58, 46", "59, 46", "60, 46"})
+    void originPassesNoDeletionThatEndsAtTheCoordinatesOfTheTailEnd(int logStartIndex, int expectedIndex) {
+        raiseStartAfterReadingReplacement(logStartIndex);
+
+        runConsumer(east, 99);
+
+        assertThat(fetchIndex(north)).isEqualTo(expectedIndex);
+    }
+
+    /** The position before index 60 has the leader epoch and offset of the tail's end. */
+    @Test
+    void commitAtTheCoordinatesOfTheTailEndKeepsTheDeletedTailUnread() {
+        raiseStartAfterReadingReplacement(40);
+
+        runConsumer(east, 60);
+
+        KnownBug.expectFailure(
+                "raised-start-after-restored-origin",
+                "but was: 40",
+                () -> assertThat(fetchIndex(harbor)).isEqualTo(BACKUP_END_INDEX));
+    }
+
+    /** Only East has the tail, the indexes 20 to 39. The commit at the origin's log start has no leader epoch or history ID. */
+    @Test
+    void startAtTheRaisedLogStartOfARestoredOriginKeepsALostTailUnread() {
+        restoreReusesEpoch = true;
+        produceRecords(BACKUP_END_INDEX);
+        Runnable restore = commitAndBackUpNorth();
+        Runnable restoreHistories = north.backUpHistories();
+        NumberedLog origin = north.findLog(PARTITION);
+        origin.log.electLeader();
+        harbor.feedStalled = true;
+        mesh.advanceSeconds(3);
+        origin.appendRecords(20);
+        mesh.advanceSeconds(10);
+        assertThat(List.of(north, east))
+                .map(site -> site.findLog(PARTITION).getEndIndex())
+                .containsOnly(40);
+        north.stopSite();
+        restoreHistories.run();
+        restore.run();
+        harbor.feedStalled = false;
+        origin.appendRecords(55);
+        mesh.advanceSeconds(30);
+        assertThat(List.of(north, east))
+                .map(site -> site.findLog(PARTITION).getEndIndex())
+                .containsOnly(95);
+        runConsumer(north, 70);
+        assertThat(fetchIndex(east)).isEqualTo(BACKUP_END_INDEX);
+        deleteRecordsBefore(north, 85);
+
+        north.coordinator.setSubscribedTopics(GROUP, List.of(PARTITION.topic()));
+        north.coordinator.commitOffset(GROUP, origin.partition, new OffsetAndMetadata(origin.toOffset(85)));
+        mesh.advanceSeconds(30);
+
+        KnownBug.expectFailure(
+                "raised-start-after-restored-origin",
+                "but was: 70",
+                () -> assertThat(fetchIndex(east)).isEqualTo(BACKUP_END_INDEX));
+    }
+
     /** Index 45 of the replacement has the leader epoch and offset of index 25 of the tail. */
     @Test
     void otherSitesPassNoDeletionAtReusedCoordinates() {
@@ -460,6 +523,16 @@ class OriginHistoryMoveTest {
         deleteRecordsBefore(east, 140);
         runConsumer(east, 210);
         assertThat(mesh.sites).map(this::fetchIndex).containsOnly(210);
+    }
+
+    /** The tail has the indexes 20 to 39, and its replacement 40 to 99. The group has read 40 to 45, and none of the tail. */
+    private void raiseStartAfterReadingReplacement(int logStartIndex) {
+        restoreReusesEpoch = true;
+        produceRecords(40);
+        commitAndBackUpNorth().run();
+        produceRecords(60);
+        runConsumer(north, 46);
+        deleteRecordsBefore(east, logStartIndex);
     }
 
     /** The tail has the indexes 20 to 39. Harbor deletes five records from {@code readEndIndex} on, and the group continues there. */

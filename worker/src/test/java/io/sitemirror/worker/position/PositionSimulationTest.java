@@ -28,12 +28,6 @@ public class PositionSimulationTest {
             new KnownViolations(
                     "returning-consumer-restores-seed", List.of(Oracle.BOUNDED_REPEATS, Oracle.REPORTED_AGE)));
 
-    private static final Map<Long, KnownViolations> KNOWN_HISTORY_VIOLATIONS = Map.of(
-            180L,
-            new KnownViolations(
-                    "raised-start-after-restored-origin",
-                    List.of(Oracle.NO_SKIP, Oracle.REWIND_KEPT, Oracle.FAILOVER_SUCCESS)));
-
     /**
      * Runs without JUnit, on all cores, and lists every violation. The arguments are the first seed or a comma-separated list
      * of first seeds, the count, and optionally {@code history}, which selects {@link HistorySimulation}.
@@ -72,8 +66,9 @@ public class PositionSimulationTest {
     void changedHistoriesAndDeletedGroupsSkipNothing() {
         Seeds.runAll(
                 200,
-                seed -> assertNoNewViolations(
-                        new HistorySimulation(seed).runEpisodes(), KNOWN_HISTORY_VIOLATIONS.get(seed)));
+                seed -> assertThat(new HistorySimulation(seed).runEpisodes().violations)
+                        .as("violations")
+                        .isEmpty());
     }
 
     @Test

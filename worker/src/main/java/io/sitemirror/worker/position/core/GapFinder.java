@@ -325,12 +325,7 @@ final class GapFinder {
         }
         // The offset map may lack the deleted record before the log start, but the first retained one has its header.
         OriginPosition before = log.toOrigin(local.offset());
-        Progress first = log.convertCommit(
-                Math.min(committedOffset, local.offset() + 1),
-                OriginPosition.UNKNOWN_EPOCH,
-                0,
-                OriginPosition.UNKNOWN_EPOCH,
-                List.of());
+        Progress first = convertLocalOffset(Math.min(committedOffset, local.offset() + 1));
         if (before == null || first == null) {
             return PENDING;
         }
@@ -343,10 +338,25 @@ final class GapFinder {
         if (divergence != null
                 && converted.followsLostTail()
                 && converted.position().topicId().equals(start.topicId())) {
-            // The log starts in a lost tail, and has all of its replacement.
-            return divergence.offset();
+            // A position of the replacement with the leader epoch and offset of the tail's end has the same gaps as
+            // that end.
+            // Only the tail's end is followed by a lower origin offset.
+            boolean ambiguous = converted.listGaps().contains(new OriginGap(after, divergence));
+            Progress next = ambiguous ? convertLocalOffset(Math.min(committedOffset, local.offset() + 2)) : first;
+            if (next == null) {
+                return PENDING;
+            }
+            if (!ambiguous || next.position().offset() < after.offset()) {
+                // The log starts in a lost tail, and has all of its replacement.
+                return divergence.offset();
+            }
         }
         long minOffset = before.topicId().equals(start.topicId()) ? before.offset() : 0;
         return Math.min(after.offset(), Math.max(minOffset, after.offset() - 1));
+    }
+
+    /** Converts {@code offset} without a leader epoch or previous checkpoints. Returns null while a lookup is pending. */
+    private @Nullable Progress convertLocalOffset(long offset) {
+        return log.convertCommit(offset, OriginPosition.UNKNOWN_EPOCH, 0, OriginPosition.UNKNOWN_EPOCH, List.of());
     }
 }
