@@ -10,5 +10,7 @@ and can fail between the two. While a site has no worker, nothing can import.
 
 `OpenCheckpointAgeBugsTest` kills each owner as soon as it has loaded its shards.
 
+With 14 faults and the small load, seed 8201 kills all of North's workers twice in a row. `e52ce56d` reached 12.1 s on a busy machine and 15.4 s beside a run of `35f0e04a`, which reached 15.6 s.
+
 `chaos --seed 6102` reached 27 s in this way, at a load average of 72 on 12 cores. Its logs show that the full disk at East was not the cause: North's positions were as late as East's.
 Harbor had five assignments within 17 s, each of its three workers was stopped, and twice only one was left. A new owner's lookups took up to 9 s, a transaction 4.5 s, and the copies lagged by 21 s.
