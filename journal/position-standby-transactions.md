@@ -63,6 +63,39 @@ With 150 ms, Harbor's processes were stopped.
 The rotation, the stall timeout and the order were measured only together. The alternating runs differ more by the host than by the build, so they establish fewer claims, but no lower maximum age.
 Whether the additional concurrent requests contributed to the slow stock commits of the first one was not examined.
 
+## Unseen simulation seeds
+
+These changes and those to conversions altered the random draws of every seed, so only the frequencies can be compared. "After" is b9e2e492 for the first 3,000 seeds from 7,000,000, and 30ec5f54 for all others.
+Each cell counts the seeds that violate an oracle, on 008ca2e8 and after. The last two columns come from a temporary change that selects only one kind of short episode.
+
+| Oracle | 8,000 position seeds | 6,000 history seeds | 2,000 with one `RETURNING_CONSUMER`, from 7,010,000 | 3,000 with `REWIND`, from 7,020,000 |
+|---|---|---|---|---|
+| Any | 30 / 22 | 4 / 2 | 11 / 14 | 13 / 9 |
+| `NO_SKIP` | 0 / 0 | 3 / 2 | 0 / 0 | 0 / 0 |
+| `FAILOVER_SUCCESS` | 0 / 1 | 2 / 1 | 0 / 0 | 0 / 1 |
+| `REWIND_KEPT` | 2 / 2 | 2 / 1 | 0 / 0 | 2 / 2 |
+| `BOUNDED_REPEATS` | 10 / 8 | 1 / 0 | 8 / 12 | 0 / 1 |
+| `REPORTED_AGE` | 15 / 8 | | 7 / 12 | 1 / 1 |
+| `STATE_ISOLATION` | 13 / 10 | | 3 / 2 | 10 / 6 |
+| `BROKER_ISOLATION` | 0 / 1 | | 0 / 0 | 0 / 0 |
+| `REPORTED_STATE` | 2 / 0 | | 0 / 0 | 0 / 0 |
+| `FALSE_REWIND_REPORTED` | 2 / 0 | | 0 / 1 | 0 / 0 |
+
+No kind is clearly more frequent. The later builds' skips, lost rewinds and false successes were traced:
+
+| Seed | History | On 008ca2e8 |
+|---|---|---|
+| History 180 | [A log starts at the offset of a lost tail's last record](bugs/raised-start-after-restored-origin.md). Fixed. | A scripted case skips the same records. |
+| History 7002622 | [A start at a restored origin's raised log start](bugs/raised-start-after-restored-origin.md). Open. | A scripted case skips the same records. |
+| History 7004938 | A restored origin is recreated before a copy has found its lost tail. That copy passes the tail. Open, without a test or a cause. | Seed 7001462 has the same history and skip. |
+| 7006714 | A reset is above its own site's offset, and one record below another site's commit of 0.3 s before. The further commit wins, and `failover` succeeds. No unprocessed record is passed. | **Unknown.** A scripted case keeps the reset on both builds. |
+| 7020899, with `REWIND` | A second reset at Harbor, 0.5 s after the group has started below it at East, is lost during faults. East's run continues, and `failover` succeeds. | **Unknown.** A scripted case keeps the reset on both builds. |
+| 7000096 | A rewind's export waits for a broker's failover, and is applied 0.5 s after the oracle's limit. | Not compared |
+| 7021571, with `REWIND` | A site gets an earlier and lower reset 2 s after the oracle's limit. | Not compared |
+
+The other two skips of 008ca2e8, history seeds 7000570 and 7003446, also follow a restore. Nothing is known to have fixed them.
+Seeds 1542, 1689, 2318, 2417, 2469 and 3976 fail at b9e2e492, with repeats or delays only. They were not traced.
+
 ## What remains
 
 - **The reproduction still misses 10 s.** Presumably in the shards that the paused broker leads, each request to it can take a pause of its own: the commits, the read of the offsets, the marker and the read of the marker. Their median cycle was 5.3 s, and an age is two cycles.

@@ -7,6 +7,6 @@ After North's run has stopped, North and Harbor return to the seed, record 0. A 
 
 **Cause.** Not established. North's run appears to be discarded as a trial, also in the partition in which East has taken its position.
 
-**Attempts.** No fix was tried. The seed passes on 008ca2e8, where it has other draws, so whether that build has the bug is unknown.
+**Attempts.** No fix was tried. The seed passes on 008ca2e8, where it has other draws, but that build has the same symptom: of 2,000 seeds with only this episode, 7 return to record 0 there, and 11 on 30ec5f54.
 
 **Test.** Seed 272 of `PositionSimulationTest` is expected to violate `BOUNDED_REPEATS` and `REPORTED_AGE`.
