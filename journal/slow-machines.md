@@ -55,3 +55,93 @@ Requests waited 1 to 2 ms in that broker's queue, but a follower's fetch took 10
 
 Each is one comparison, and the checker's reads of the copies stop with the copying. Still, both show that [copying blocks local writes](bugs/appends-block-local-writes.md) on a saturated broker.
 Whether the [larger amounts in flight](slow-broker-records.md) made that worse is not known: `008ca2e8` had 7 to 12 s at such a leader, but on quieter hosts.
+
+## The full size
+
+One run of `ddf9d151` on 143 machines: 40 brokers of 4 vCPUs per site, and an outage of 1,809 s. The hosts withheld 38 to 57% of the CPU from about one broker per site, and at times 24 to 55% from workers.
+During the cut, one broker of North was slowed for 180 s, and one of its workers for the last 120 s of those. **No process was slowed in the backlog or at North's return.**
+Unlike the earlier run, Harbor was not cut again before North's failure, so P8 had only a few records to check.
+
+**Two of the checker's ten shards saw more than the workers reported.** They had the copies current after 462 and 603 s, and confirmed ages of 32 and 318 s in the backlog. The workers then reported at most 11 s, and all copies current after 437 s.
+The second shard's machine lost 45% of its CPU, and was still reading copies three minutes later; the first had a normal machine. The checker interprets a position by the records that it has read, which may explain both, but **that is not traced**.
+The table has the other eight shards, and times in seconds.
+
+| | `d205b70f`, on other machines | `ddf9d151` |
+|---|---|---|
+| **Recovery** / the limit with plain zstd / the link's limit | 423 / 428 / not measured | **430 to 437** / 420 / 290 |
+| Budget used / in the busiest second | 77 / 93% | 74 / 92% |
+| Compression ratio of the backlog | 3.7 | 3.7 |
+| *Workers finished: half / 90% / last* | | |
+| Checkpoints within 10 s after the link's return | 5 / 6 / 6 | 6 / 12 / 12 |
+| Copies within 2.5 s | 376 / 424 / 424 | 403 / 437 / 437 |
+| North's copies, after its brokers listen | Last: 54 | 52 / 52 / 52 |
+| North's checkpoints, by its workers' reports | Last: 63 | 23 / 28 / 28 |
+| *Oldest checkpoint* | | |
+| Whole run: median / slowest 1% / slowest | 1.0 / 25.7 / **72** | 1.2 / 7.2 / **26.5** |
+| With the slowed broker, and then the slowed worker | | 7.0; the worker handed over after 5 s |
+| At the link's return, with the takeover / in the rest of the backlog | **72** | **10.9** / **10.7** once, and mostly 5 to 6 |
+| While the restarted worker took its shards back | | **13** |
+| While North's groups moved away | | **25** |
+| After North's return | **About 65** | **26.5** |
+| *During the recovery, in %* | | |
+| Workers' machines: user / kernel / disk / withheld / idle | 20 / 20 / 0 / 15 / 45 | 34 / 28 / 0 / 11 / 27 |
+| Brokers' machines: the same | 21 / 22 / 0.5 / 9 / 48 | 23 / 22 / 1 / 8 / 46 |
+| Senders to Harbor: waiting for the link / the target / fetches / encoding / positions | [Counted differently](link-idle-time.md) | 73 / 19 / 1 / 2 / 3 |
+| Senders from Harbor: the same | | 90 / 0 / 1 / 4 / 3 |
+| *Stock clients in the backlog* | | |
+| Write: median / slowest | | 0.01 / 1.1 |
+| Commit: median / slowest | | 0.015 / 1.6 |
+| The load's slowest write over the whole run, outside / in a transaction | **18** / **21** | 7.1 / **38** |
+
+All ten shards and the gateway checked 112 million writes, 213 million copies and 88 million positions. P2 to P4 and P6 to P8 held, and no moved group skipped a record. **P5 was missed, and P1's time bound by the two transactional shards**, one of them also before any fault.
+The gateway's consumers paused for 13.7 s at North's failure and 7.2 s at the failback. They skipped nothing and repeated 3,130 records, and two writes were stored at two origins. The largest worker had 2.4 GB of resident memory, with the default heap.
+
+| Seconds after the link's return | To / from Harbor, Mbit/s | State |
+|---|---|---|
+| 0 to 30 | 125 / 150 | The first import and the takeover; backlogs yield |
+| 30 to 400 | 255 to 340 / 300 to 347 | The link is the limit. Live traffic takes 84. |
+| 400 to 437 | 324, falling to 115 / 80 to 136 | Only the direction to Harbor has a backlog |
+
+**Why the last were last.** Harbor's two remaining workers appended both sites' backlogs on machines that were 80 to 90% busy, so their senders waited for the target for a fifth of the time.
+
+**North's return.** Its busiest broker led 891 partitions, three times the mean, and stock writes and commits took at most 2.7 and 1.6 s once their queues had drained. So the brokers were not the limit, unlike on nine per site.
+The workers' machines were 92 to 98% busy. Each worker had 1.8 to 2.4 cores, of which the compilers and the collector took 0.4 to 0.9, and most of the rest went to the network's tunnel. Senders waited for the target for 41% of the time, and yielded to positions for 38%.
+After the load had ended, three stock producers wrote 1.8 GB there in 10.4 s. The backlog of 96 s would take them 16 s, so the copies needed 3.3 times that.
+
+**North's failure.** One of East's workers lost 55% of its CPU while the groups moved there. Its threads still started on time, so it handed over only after its queues had been long for about 10 s.
+
+## The small reproductions
+
+Three alternating runs, with all four reproductions at once on 8 idle vCPUs each. The figures are the oldest checkpoints in seconds. The vCPUs waited for their host for 80, 14 and 1 s with the release, and 11, 3 and 13 s with the changes.
+
+| | `35f0e04a` | `0fc613dd` |
+|---|---|---|
+| One broker runs for 50 ms after each pause of 1 s | **13.4**, **10.5**, 9.1 | 6.7, 6.6, 7.9 |
+| One worker shares a core with 120 busy loops | **20.3**, **29.8**, **13.5** | 4.2, 3.2, 4.9 |
+| One worker runs for 50 ms after each pause of 1 s | **11.0**, **10.9**, 7.9 | 2.6, 2.2, 2.3 |
+| A site returns with 200,000 positions at one worker | **14.0**, **13.2**, 9.6 | 8.0, 7.6, 7.6 |
+
+**On a contended host, the first and the last still miss 10 s:** [12.3 to 32.6 s](position-standby-transactions.md#measurements) and [14.3 and 17.4 s](position-parallel-shards.md).
+
+## One machine
+
+Two series of three alternating runs of [the 180 s outage](final-comparison.md#method) on 32 idle vCPUs, each build with its own load and checker. The seeds were 52101 to 52103, and 52201 to 52203.
+
+| | `35f0e04a` | `6c1ea6c9` | `35f0e04a` | `e52ce56d` |
+|---|---|---|---|---|
+| Recovery, s | 38.2, 32.2, 34.6 | 34.1, 33.1, 30.9 | 39.3, 32.0, 35.1 | 34.1, 35.0, 31.1 |
+| Oldest checkpoint after the warm-up, s | **10.1**, **10.2**, 9.9 | 8.2, 8.3, 7.8 | 9.6, 8.9, 9.7 | 8.7, 8.7, 7.7 |
+| Promises missed | **P1 and P5**; **P5**; none | None | **P1**; none; none | None; **P5, at the first commits**; none |
+| Cores of all workers | 11.4, 12.3, 12.2 | 12.2, 12.1, 12.3 | 11.3, 12.0, 11.9 | 12.0, 12.1, 12.0 |
+| Host wait, s | 87, 33, 28 | 7, 9, 5 | 308, 23, 19 | 36, 244, 7 |
+
+The recovery differs less than the runs of one build do. Both slow writes, of 18 and 19 s, were in a machine's first run.
+
+## What stands in the way
+
+| Aim | Obstacle | Measurement |
+|---|---|---|
+| A recovery within 1.2 times the link's limit | The link carries at most 347 of the budget's 400 Mbit/s over 10 s. With live traffic, that alone gives 1.2 times. The first 30 s and the tail add the rest. | 1.5 times at the full size |
+| P5 at a site's return | Cold workers saturate their 4 vCPUs with compiling, loading, importing and copying | 26.5 s |
+| P5 while shards move | A new owner loads its shards only after the move. Loading ahead was not built. | 11 to 13 s, and 25 s with a slow worker in a mass move |
+| A return, and P1, on few brokers | One broker leads a third of the partitions for 300 s, and [the workers' small batches saturate it](bugs/appends-block-local-writes.md) | Copies after 290 s; the final code has not run there |

@@ -105,6 +105,25 @@ The state of the targets for release 0.3.0. Bold results miss their target. A fi
 | A copy gets the records of a gap that it has passed | **No.** [The attempt](late-copies.md) was undone. **Three of 1,500 seeds miss records without a report.** |
 | Each fix has an independent test | **Not the fixes of truncations, nor the last two changes**: a gateway member's start in each generation, and no reset passing a former topic. |
 | Each open bug has a test that is expected to fail | **Not** the wait of a planned move for an unrelated transaction, and three rows that [the review](test-change-review-after-0.3.0.md) names. |
-| Positions cost no more than in 0.3.0 | **8.4 to 9.5 s of CPU per 30 s instead of 3.2 to 3.5 s** at 16,000 positions/s, and **450 instead of 350 bytes** each |
+| Positions cost no more than in 0.3.0 | **8.4 to 9.5 s of CPU per 30 s instead of 3.2 to 3.5 s** at 16,000 positions/s, and an estimate of 450 instead of 350 bytes each |
 | `upgrade-test` from `35f0e04a` | Every exercised promise held; P8 was not exercised. |
 | `.ci/run` within 25 minutes | It passed in **30 minutes**, partly beside other runs. |
+
+## Slow machines, at `30ec5f54`
+
+[slow-machines.md](slow-machines.md) has the runs, which precede the last fixes of adopted records and skips.
+
+| Target | Result |
+|---|---|
+| Checkpoints within 10 s in the four small reproductions; the aim is 5 s | 12 of 12 runs on idle cores, with 2.2 to 8.0 s; `35f0e04a` had 3 of 12. **Two of the four still miss it on a contended host.** |
+| Checkpoints within 10 s on separate machines, in every phase | **No: 10.9 s in the backlog, 25 s in a mass move and 26.5 s at a return** on 120 brokers, instead of 72 s. **Two of ten shards of the checker saw far more**, which is not traced. A slowed broker and worker gave 7 s during the cut. |
+| Harbor's recovery within twice the link's limit; the aim is 1.2 | 1.5 times on 120 brokers. **5.3 times on 27 contended ones**, with an earlier version of the changes. |
+| A returning site's copies within twice a stock producer's time | **3.3 times** on 120 brokers. **Not within 130 s** on 27, with that earlier version. |
+| The 30-minute outage is no slower than 423 s | **437 s**, on other machines |
+| One machine, 180 s: no worse than 31 to 34 s and 8.9 s | 34.1, 35.0 and 31.1 s, against 39.3, 32.0 and 35.1 s of `35f0e04a`: no worse, and **no gain**. 8.7, **over 10** and 7.7 s, against 9.6, 8.9 and 9.7 s. |
+| Steady lag and CPU time are no worse | **Not shown.** Whole workers took 10 and 2% more in [two noisy pairs](position-advance-cost.md), and steady lag was not compared. |
+| Workers do not block local writes | **They do, [on a saturated broker](bugs/appends-block-local-writes.md).** |
+| Each change's gain by itself | In the design entries, mostly from single runs or simulations. **The rotation of IDs and its timeouts were measured only together.** |
+| Losses and skips | Fixed: adopted records at a replacement site, a reset that ends a conflict, trials of a group's topics, and two skips after a restore. An independent test found five bugs in those fixes, which are fixed, one in part. **Those last fixes and the speed changes have had no independent test.** |
+| Still open | **Three skips after a restore that reuses a leader epoch, one without a test; two false successes of `failover` in simulated seeds, without a test; a shorter holding of adopted records; a reused history ID**; and the earlier lost tail in a compacted copy and log start as the gateway's end |
+| `upgrade-test` from `35f0e04a`, and `chaos`, at `e52ce56d` | The upgrade held every exercised promise. `chaos` [**missed P5**](bugs/consecutive-takeovers.md) with 12.1 and 15.4 s, as `35f0e04a` did with 15.6 s, and held the others that it exercised. |
