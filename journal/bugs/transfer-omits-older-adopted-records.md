@@ -7,9 +7,11 @@
 **Cause.** The transfer compared only the ends of the peers' adoptions, and took the first site by name among equals.
 
 **Fix.** The start decides, because the sink copies or reports whatever follows a shorter adoption, whereas nothing can be put before one. A probe now describes the first retained record.
-If two peers have the same one, the further end wins as before. Otherwise the earlier timestamp wins, and then the earlier start by counting back from the end.
+If two peers have the same one, the further end wins as before. Otherwise each peer searches its copy for the other's first record, and the one that has it starts earlier (`AdoptedCopyOrder`).
 
-**What remains.** Adopted records have no origin offset, so both are estimates. If the records that one peer has deleted have later timestamps than its first retained one, it is chosen, and nothing is reported.
-Counting first would fail after each restart of MirrorMaker 2 instead, which leaves duplicates. An exact answer needs a search for one peer's first record in the other's copy, which was not built.
+**Wrong guess.** The first fix took the earlier first timestamp. If the records that one peer had deleted had later timestamps than its first retained one, it was chosen, and nothing was reported.
+Counting back from the end would fail after each restart of MirrorMaker 2 instead, which leaves duplicates. Both now decide only if neither copy has the other's first record: counts if they show disjoint copies, otherwise timestamps.
 
-**Tests.** `PeerAdoptionIT.copyTakesThePeerThatRetainsOlderRecords`. `copyTakesThePeerThatRetainsOlderRecordsWithLaterTimestamps` is expected to fail.
+**Cost.** Two optional fields of a request that no release has. The searches alternate in steps of 16 MiB, so each peer reads about as much locally as the other has deleted, or its whole adoption if there is no match. No record crosses the link for it.
+
+**Tests.** `PeerAdoptionIT.copyTakesThePeerThatRetainsOlderRecords`. Its case `earlier` was an expected failure before, and `earlier-distant` needs two steps.

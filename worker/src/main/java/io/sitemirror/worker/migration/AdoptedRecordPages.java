@@ -33,6 +33,9 @@ final class AdoptedRecordPages {
     /** Covers the growth of an incompressible page, and stays below the limit of a link's message. */
     private static final int MAX_PART_BYTES = MAX_PAGE_BYTES + (64 << 10);
 
+    /** One request of a search reads this many bytes. */
+    private static final int MAX_SEARCH_BYTES = 16 << 20;
+
     private static final int ENTRY_OVERHEAD_BYTES = 6;
 
     private AdoptedRecordPages() {}
@@ -57,7 +60,7 @@ final class AdoptedRecordPages {
         if (startOffset >= prefix.copyEndOffset()) {
             return response.build();
         }
-        PageBuilder builder = new PageBuilder(request.getProbe(), prefix.copyEndOffset());
+        PageBuilder builder = new PageBuilder(request, prefix.copyEndOffset());
         reader.readRanges(Map.of(partition, new RangeReader.OffsetRange(startOffset, prefix.copyEndOffset())), builder);
         byte[] page = Zstd.compress(builder.page.build().toByteArray());
         int partStart = Math.max(0, Math.min(request.getReceivedSize(), page.length));
@@ -128,15 +131,15 @@ final class AdoptedRecordPages {
 
     private static final class PageBuilder implements RangeReader.RecordHandler {
         private final AdoptedRecordPage.Builder page = AdoptedRecordPage.newBuilder();
-        private final boolean probe;
+        private final AdoptedRecordsRequest request;
         private String codec = "";
         private long nextOffset;
         private long size;
         private long firstTimestamp = Long.MAX_VALUE;
         private int firstRecordChecksum;
 
-        PageBuilder(boolean probe, long endOffset) {
-            this.probe = probe;
+        PageBuilder(AdoptedRecordsRequest request, long endOffset) {
+            this.request = request;
             nextOffset = endOffset;
         }
 
@@ -151,18 +154,32 @@ final class AdoptedRecordPages {
         @Override
         public boolean handleRecord(TopicPartition partition, LogRecord record) {
             AdoptedRecordPage.Entry entry = encodeRecord(record);
-            if (probe) {
-                CRC32C checksum = new CRC32C();
-                checksum.update(entry.toByteArray());
-                firstRecordChecksum = (int) checksum.getValue();
-                firstTimestamp = record.timestamp();
-            }
+            boolean searchEnds = size >= MAX_SEARCH_BYTES;
             size += entry.getSerializedSize() + ENTRY_OVERHEAD_BYTES;
-            if (probe || (size > MAX_PAGE_BYTES && page.getRecordsCount() > 0)) {
+            if (request.getProbe()) {
+                return !describeRecord(record, entry, searchEnds || !request.hasSearchedChecksum());
+            }
+            if (size > MAX_PAGE_BYTES && page.getRecordsCount() > 0) {
                 nextOffset = record.offset();
                 return false;
             }
             page.addRecords(entry);
+            return true;
+        }
+
+        /** Returns whether {@code record} is the probe's answer. Unless {@code acceptsAny}, it must be the searched one. */
+        private boolean describeRecord(LogRecord record, AdoptedRecordPage.Entry entry, boolean acceptsAny) {
+            if (!acceptsAny && record.timestamp() != request.getSearchedTimestamp()) {
+                return false;
+            }
+            CRC32C checksum = new CRC32C();
+            checksum.update(entry.toByteArray());
+            if (!acceptsAny && (int) checksum.getValue() != request.getSearchedChecksum()) {
+                return false;
+            }
+            firstRecordChecksum = (int) checksum.getValue();
+            firstTimestamp = record.timestamp();
+            nextOffset = record.offset();
             return true;
         }
     }

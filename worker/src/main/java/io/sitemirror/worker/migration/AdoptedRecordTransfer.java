@@ -152,12 +152,14 @@ final class AdoptedRecordTransfer {
     /** Returns the start of a transfer from the peer that retains the oldest adopted record, or null if none retains any. */
     private @Nullable AdoptionProgress selectPeer(TopicPartition partition, List<String> holders) throws IOException {
         AdoptionProgress selected = null;
-        AdoptedRecordsResponse selectedProbe = null;
+        AdoptedCopyOrder.Probe selectedProbe = null;
+        AdoptedCopyOrder order = new AdoptedCopyOrder(
+                peers, createRequest(partition).setProbe(true).build());
         for (String peer : holders) {
-            AdoptedRecordsResponse response = peers.sendRequest(
-                    peer, createRequest(partition).setProbe(true).build());
-            if (response.getHasRecords() && (selectedProbe == null || isPreferred(response, selectedProbe))) {
-                selectedProbe = response;
+            AdoptedRecordsResponse response = peers.sendRequest(peer, order.probeRequest());
+            AdoptedCopyOrder.Probe probe = new AdoptedCopyOrder.Probe(peer, response);
+            if (response.getHasRecords() && (selectedProbe == null || order.isPreferred(probe, selectedProbe))) {
+                selectedProbe = probe;
                 selected = AdoptionProgress.newBuilder()
                         .setVersion(AdoptedRecordService.VERSION)
                         .setLocalTopicId(TopicIds.toProto(candidate.topicId()))
@@ -171,25 +173,6 @@ final class AdoptedRecordTransfer {
             }
         }
         return selected;
-    }
-
-    /**
-     * Compares two peers' probes. The earlier start decides, because nothing can precede the transferred records later. The sink
-     * copies or reports those after them. Adopted records have no origin offset, so timestamps and counts show the earlier start.
-     */
-    private static boolean isPreferred(AdoptedRecordsResponse probe, AdoptedRecordsResponse other) {
-        if (probe.getFirstRecordChecksum() == other.getFirstRecordChecksum()
-                && probe.getFirstTimestamp() == other.getFirstTimestamp()
-                && probe.getOriginEndOffset() != other.getOriginEndOffset()) {
-            return probe.getOriginEndOffset() > other.getOriginEndOffset();
-        }
-        return probe.getFirstTimestamp() == other.getFirstTimestamp()
-                ? estimateOriginStart(probe) < estimateOriginStart(other)
-                : probe.getFirstTimestamp() < other.getFirstTimestamp();
-    }
-
-    private static long estimateOriginStart(AdoptedRecordsResponse probe) {
-        return probe.getOriginEndOffset() - (probe.getCopyEndOffset() - probe.getNextOffset());
     }
 
     /** Returns the final progress. It continues the stored one, or else begins with {@code start}. */

@@ -1,6 +1,5 @@
 package io.sitemirror.worker.topic.reconcile;
 
-import static io.sitemirror.testing.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginPosition;
@@ -147,25 +146,21 @@ class PeerAdoptionIT {
     }
 
     @ParameterizedTest
-    @CsvSource({"later, 2000, 10", "simultaneous, 1000, 10", "further, 2000, 12"})
-    void copyTakesThePeerThatRetainsOlderRecords(String name, long secondTimestamp, int eastEndOffset) {
-        offerTrimmedAndCompleteCopies(name, secondTimestamp, eastEndOffset);
+    @CsvSource({
+        "later, 2000, 10, 1",
+        "simultaneous, 1000, 10, 1",
+        "further, 2000, 12, 1",
+        "earlier, 500, 10, 1",
+        "earlier-further, 500, 12, 1",
+        "earlier-distant, 500, 10, 5000000"
+    })
+    void copyTakesThePeerThatRetainsOlderRecords(
+            String name, long secondTimestamp, int eastEndOffset, int olderValueSize) {
+        offerTrimmedAndCompleteCopies(name, secondTimestamp, eastEndOffset, olderValueSize);
 
         waitForCopy("north." + name);
 
-        assertThat(readRecords("north." + name)).isEqualTo(readRecords("south-" + name));
-    }
-
-    @Test
-    void copyTakesThePeerThatRetainsOlderRecordsWithLaterTimestamps() {
-        offerTrimmedAndCompleteCopies("unordered", 500, 10);
-
-        waitForCopy("north.unordered");
-
-        expectFailure(
-                "transfer-omits-older-adopted-records",
-                "Expected size: 10 but was: 5",
-                () -> assertThat(readRecords("north.unordered")).hasSize(10));
+        assertThat(readRecords("north." + name)).hasSize(10).isEqualTo(readRecords("south-" + name));
     }
 
     @Test
@@ -251,7 +246,8 @@ class PeerAdoptionIT {
     }
 
     /** South has adopted 10 records, and East has deleted the first 5. The others have {@code secondTimestamp}. */
-    private void offerTrimmedAndCompleteCopies(String name, long secondTimestamp, int eastEndOffset) {
+    private void offerTrimmedAndCompleteCopies(
+            String name, long secondTimestamp, int eastEndOffset, int olderValueSize) {
         OriginTopic origin = new OriginTopic("north", name, ORIGIN_END.topicId(), 2, CONFIGS);
         for (String peer : List.of("east", "south")) {
             String peerName = peer + "-" + name;
@@ -260,6 +256,8 @@ class PeerAdoptionIT {
             harbor.setConfigs(
                     peerName,
                     Map.of(
+                            "max.message.bytes",
+                            "10000000",
                             "retention.ms",
                             "-1",
                             "message.timestamp.type",
@@ -269,7 +267,11 @@ class PeerAdoptionIT {
             try (KafkaProducer<byte[], byte[]> producer = createProducer()) {
                 for (byte index = 0; index < endOffset; index++) {
                     TopicAdmin.getResult(producer.send(new ProducerRecord<>(
-                            peerName, 1, index < 5 ? 1_000 : secondTimestamp, null, new byte[] {index})));
+                            peerName,
+                            1,
+                            index < 5 ? 1_000 : secondTimestamp,
+                            null,
+                            Arrays.copyOf(new byte[] {index}, index < 5 ? olderValueSize : 1))));
                 }
             }
             OriginPosition originEnd = new OriginPosition(origin.topicId(), OriginPosition.UNKNOWN_EPOCH, endOffset);
