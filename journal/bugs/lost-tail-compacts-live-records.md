@@ -23,4 +23,6 @@ If that choice is ever reversed, the appended records need coordinates. These we
 | None | The takeover, a peer's scan and the gateway reject a sink's batch without origin headers, also in release 0.3.0. |
 | The offsets after the lost tail | They need no stored state, and no reader changes. But each group that has read the whole tail then has unread records in it, and stays there at the other sites. An unreachable peer's longer tail has other records at the same coordinates, which a translation would pass. |
 
+**`verify`** said that the origin had deleted the key, and advised stopping other writers. Compaction can remove every trace of the divergence from the copy's records, so it now names both causes, and first advises writing the keys again.
+
 **Test.** `OpenRecordBugsTest.compactedCopyEndsWithTheValueThatItsOriginServesAfterALostTombstone` is expected to fail.

@@ -100,8 +100,9 @@ final class VerifyCommand implements Callable<Integer> {
                             difference.topic() + "-" + difference.partition() + ": " + difference.cause()));
             if (origin.getDifferenceCount() > 0) {
                 output.printLine(
-                        "  Fix: stop other writers of these topics. Deleting a copy copies it again, but destroys every record"
-                                + " that its origin no longer has, so save its records first.");
+                        "  Fix: if a compacted topic has had origin_diverged, its lost records supersede the origin's values in the copy;"
+                                + " write those keys again at the origin. Otherwise stop other writers of these topics."
+                                + " Deleting a copy copies it again, but destroys every record that its origin no longer has, so save its records first.");
             }
             if (origin.isBehind()) {
                 output.printLine(origin.getOrigin() + ": a copy is absent, stopped or more than "

@@ -77,7 +77,7 @@ final class CompactedKeys {
                 .values()
                 .longStream()
                 .sorted()
-                .forEach(offset ->
-                        causes.accept("the origin has deleted the key of the record at local offset " + offset));
+                .forEach(offset -> causes.accept("the record at local offset " + offset
+                        + " is the last of its key, but the origin has deleted or lost it"));
     }
 }

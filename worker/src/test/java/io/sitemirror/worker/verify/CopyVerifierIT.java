@@ -233,7 +233,8 @@ class CopyVerifierIT {
                 .get();
 
         assertThat(listCauses("compact"))
-                .containsExactly("the origin has deleted the key of the record at local offset 1");
+                .containsExactly(
+                        "the record at local offset 1 is the last of its key, but the origin has deleted or lost it");
     }
 
     @Test
