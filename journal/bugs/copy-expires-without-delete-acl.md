@@ -12,6 +12,6 @@ Fixed for that ACL. **Found by** a review of the [proof](../copy-retention.md#wh
 
 **Cost.** Such a deployment stops copying instead of expiring, and the origin's retention can then delete uncopied records (`offsets_deleted`).
 
-**What remains.** A topic policy that starts to cap an existing copy. The brokers then accept no configs with which they delete nothing.
+**What remains.** A topic policy that starts to cap an existing copy. The brokers then accept no configs with which they delete nothing. `CopyConfigsTest.copyUnderANewRetentionCapExpiresNoRecordByItself` is expected to fail.
 
 **Tests.** `CopyTrimmerIT.withoutTheDeleteAclACopyKeepsItsRecordsAndStopsOnAFullDisk`, `TopicReconciliationIT.copyOnAFullDiskWaitsForTheDeleteAclAndGetsNoLimit`.

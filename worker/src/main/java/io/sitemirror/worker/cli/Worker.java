@@ -146,6 +146,7 @@ final class Worker {
                 register(new PeerRecordAdopter(
                         admin, clients, catalogStore, AdoptedRecordService.createClient(transport, membership))),
                 retention::getLimits,
+                retention::mayRetainFormerRecords,
                 retention::findFormerTopics,
                 (origin, compacted) -> DigestService.findCompactedTopics(transport, membership, origin, compacted),
                 problems));

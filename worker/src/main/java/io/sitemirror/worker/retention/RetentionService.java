@@ -115,12 +115,19 @@ public final class RetentionService implements AutoCloseable {
     /** Returns what {@code copy} holds of former topics, as far as its offset maps are loaded. Does not block. */
     public FormerTopics findFormerTopics(RemoteTopic copy) {
         return FormerTopicFinder.findFormerTopics(
-                copy, context.catalogState().get().getKeptLimits(copy.name(), copy.topicId()), partition -> {
-                    if (!mapsRequested.getAndSet(true)) {
-                        CompletableFuture<Void> unused = offsetSyncs.loadMaps();
-                    }
-                    return offsetSyncs.getMap(partition);
-                });
+                copy, context.catalogState().get().getFormerLimits(copy.name(), copy.topicId()), this::getLoadedMap);
+    }
+
+    /** See {@link FormerTopicFinder#mayRetainFormerRecords}. Blocks while it looks up offsets. */
+    public boolean mayRetainFormerRecords(RemoteTopic copy) {
+        return FormerTopicFinder.mayRetainFormerRecords(copy, this::getLoadedMap, context.admin());
+    }
+
+    private OffsetMap getLoadedMap(CopyId partition) {
+        if (!mapsRequested.getAndSet(true)) {
+            CompletableFuture<Void> unused = offsetSyncs.loadMaps();
+        }
+        return offsetSyncs.getMap(partition);
     }
 
     /** Answers the request of {@code peerSite} for the ends of this site's copies. */

@@ -82,6 +82,27 @@ public final class CopyRetention {
         return Map.copyOf(keptLimits);
     }
 
+    /** Returns what former topics need of the kept limits, given the previous result {@code storedLimits}. */
+    public Map<String, Long> findFormerLimits(Map<String, Long> storedLimits) {
+        OriginTopic previous = inputs.previousOrigin();
+        Map<String, Long> limits = new HashMap<>();
+        keptLimits.forEach((name, keptLimit) -> {
+            long limit = Math.max(storedLimits.getOrDefault(name, -1L), selectFormerLimit(name));
+            if (previous == null) {
+                // The catalog does not know which topics this copy has followed.
+                limit = keptLimit;
+            } else if (!previous.topicId().equals(inputs.origin().topicId())) {
+                long previousLimit = parseLimit(previous.configs(), name);
+                boolean needed = previousLimit > getOriginLimit(name) || keptLimits.containsKey(CLEANUP_POLICY_CONFIG);
+                limit = Math.max(limit, needed ? previousLimit : -1);
+            }
+            if (limit >= 0) {
+                limits.put(name, Math.min(limit, keptLimit));
+            }
+        });
+        return Map.copyOf(limits);
+    }
+
     /** Returns the values with which the copy retains more than its origin, without an override. */
     public Map<String, String> getKeptConfigs() {
         Map<String, String> configs = new TreeMap<>();

@@ -1,6 +1,5 @@
 package io.sitemirror.worker.retention;
 
-import static io.sitemirror.testing.KnownBug.expectFailure;
 import static io.sitemirror.worker.topic.admin.TopicAdmin.getResult;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -352,17 +351,28 @@ class CopyTrimmerIT {
         assertThat(harbor.findFormerTopics(12, 2)).isEqualTo(new FormerTopics(3, harbor.keptLimits));
     }
 
-    /** The origin's retention is the same before and after its recreation. */
     @Test
-    void offersPeersNoOperatorsLimitAfterARecreation() {
-        harbor.keptLimits = Map.of("retention.ms", Long.MAX_VALUE);
+    void retainsFormerRecordsUntilTheLastOneIsDeleted() {
         harbor.copyRecords(0, 10);
         harbor.recreateOrigin();
+        assertThat(harbor.mayRetainFormerRecords())
+                .as("before the new topic has started")
+                .isTrue();
+        harbor.copyRecords(0, 10);
+        harbor.deleteRecordsBefore(9);
+        assertThat(harbor.mayRetainFormerRecords()).isTrue();
 
-        expectFailure(
-                "operator-retention-spreads-to-peers",
-                "retention.ms",
-                () -> assertThat(harbor.findFormerTopics(1, 0)).isEqualTo(FormerTopics.NONE));
+        harbor.deleteRecordsBefore(10);
+
+        assertThat(harbor.mayRetainFormerRecords()).isFalse();
+    }
+
+    @Test
+    void emptyFormerTopicLeavesNoRecords() {
+        harbor.recreateOrigin();
+        harbor.copyRecords(0, 10);
+
+        assertThat(harbor.mayRetainFormerRecords()).isFalse();
     }
 
     @Test

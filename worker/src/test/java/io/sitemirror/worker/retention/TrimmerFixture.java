@@ -43,6 +43,7 @@ import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
@@ -133,6 +134,15 @@ final class TrimmerFixture implements AutoCloseable, RetentionContext.Sites {
                 new RemoteTopic(createCopy().origin(), partition.topic(), topicId, copyPartitionCount, 0, exported);
         return FormerTopicFinder.findFormerTopics(
                 copy, keptLimits, id -> id.partition() == usedPartitionIndex ? map : OffsetMap.EMPTY);
+    }
+
+    boolean mayRetainFormerRecords() {
+        return FormerTopicFinder.mayRetainFormerRecords(createCopy(), id -> map, context.admin());
+    }
+
+    void deleteRecordsBefore(long offset) {
+        getResult(admin.deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(offset)))
+                .all());
     }
 
     void applyLimits() {

@@ -1,5 +1,6 @@
 package io.sitemirror.worker.topic;
 
+import static io.sitemirror.testing.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashMap;
@@ -117,6 +118,40 @@ class CopyConfigsTest {
 
         assertThat(TrimPolicy.derivePolicy(recreated, Map.of(), retention.getKeptLimits()))
                 .isEqualTo(new TrimPolicy(3_600_000, 3_600_000, false));
+    }
+
+    /** The brokers delete by the copy's own segments, whatever the origin retains. */
+    @Test
+    void copyUnderANewRetentionCapExpiresNoRecordByItself() {
+        Map<String, String> configs = new CopyRetention(createInputs(
+                        deriveNewConfigs(HOUR), createOrigin(HOUR), CopyLimits.NONE, false, Set.of("retention.ms")))
+                .toConfigs();
+
+        expectFailure(
+                "copy-expires-without-delete-acl",
+                "expiry limit",
+                () -> assertThat(CopyRetention.hasExpiryLimit(configs))
+                        .as("expiry limit in %s", configs)
+                        .isFalse());
+    }
+
+    /** Only the former limits are offered to peers. */
+    @ParameterizedTest
+    @ValueSource(longs = {1_000, 3_600_000})
+    void operatorsRetentionIsNoFormerLimit(long recreatedMs) {
+        OriginTopic recreated = new OriginTopic(
+                "north", "orders", new Uuid(2, 2), 1, Map.of("retention.ms", Long.toString(recreatedMs)));
+        Map<String, String> configs = new HashMap<>(deriveNewConfigs(HOUR));
+        configs.put("retention.ms", "-1");
+        Map<String, Long> expected = recreatedMs == 1_000 ? Map.of("retention.ms", 3_600_000L) : Map.of();
+
+        CopyRetention first = new CopyRetention(createInputs(configs, createOrigin(HOUR), recreated, Map.of()));
+        CopyRetention later =
+                new CopyRetention(createInputs(first.toConfigs(), recreated, recreated, first.getKeptLimits()));
+
+        assertThat(later.getKeptLimits()).isEqualTo(Map.of("retention.ms", Long.MAX_VALUE));
+        assertThat(first.findFormerLimits(Map.of())).isEqualTo(expected);
+        assertThat(later.findFormerLimits(expected)).isEqualTo(expected);
     }
 
     @Test

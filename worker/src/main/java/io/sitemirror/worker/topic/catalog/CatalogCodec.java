@@ -75,6 +75,7 @@ final class CatalogCodec {
                     .setOriginSite(acl.originSite())
                     .addAllOtherSites(acl.otherSites())
                     .putAllCatalogIds(acl.catalogIds())
+                    .setProtectsFormerRecords(acl.protectsFormerRecords())
                     .setRule(TopicCodec.encodeAcl(acl.binding()));
         } else if (entry instanceof RequiredBatchSize size) {
             message.getRequiredBatchSizeBuilder().setName(size.name()).setSizeInBytes(size.sizeInBytes());
@@ -109,19 +110,27 @@ final class CatalogCodec {
                     .addAllDenials(
                             former.denials().stream().map(TopicCodec::encodeAcl).toList());
         } else if (entry instanceof CatalogEntry.WithheldReaders readers) {
-            message.getWithheldReadersBuilder()
-                    .setName(readers.name())
-                    .setOriginTopicId(TopicIds.toProto(readers.originTopicId()))
-                    .addAllPrincipals(readers.principals());
+            encodeReaders(
+                    message.getWithheldReadersBuilder(), readers.name(), readers.originTopicId(), readers.principals());
+        } else if (entry instanceof CatalogEntry.FormerReaders readers) {
+            encodeReaders(
+                    message.getFormerReadersBuilder(), readers.name(), readers.originTopicId(), readers.principals());
         } else if (entry instanceof KeptLimits kept) {
             message.getKeptLimitsBuilder()
                     .setName(kept.name())
                     .setTopicId(TopicIds.toProto(kept.topicId()))
-                    .putAllLimits(kept.limits());
+                    .putAllLimits(kept.limits())
+                    .putAllFormerLimits(kept.formerLimits())
+                    .setSeparatesLimits(!kept.formerLimits().equals(kept.limits()));
         } else {
             message.setListingComplete(true);
         }
         return message.build().toByteArray();
+    }
+
+    private static void encodeReaders(
+            CatalogRecord.TopicReaders.Builder message, String name, Uuid originTopicId, Set<String> principals) {
+        message.setName(name).setOriginTopicId(TopicIds.toProto(originTopicId)).addAllPrincipals(principals);
     }
 
     static CatalogEntry decodeEntry(byte[] value) throws IOException {
@@ -172,7 +181,8 @@ final class CatalogCodec {
                         message.getImportedAcl().getOriginSite(),
                         TopicCodec.decodeAcl(message.getImportedAcl().getRule()),
                         Set.copyOf(message.getImportedAcl().getOtherSitesList()),
-                        Map.copyOf(message.getImportedAcl().getCatalogIdsMap()));
+                        Map.copyOf(message.getImportedAcl().getCatalogIdsMap()),
+                        message.getImportedAcl().getProtectsFormerRecords());
             case REQUIRED_BATCH_SIZE ->
                 new RequiredBatchSize(
                         message.getRequiredBatchSize().getName(),
@@ -181,11 +191,14 @@ final class CatalogCodec {
                 new CompactionSuspension(
                         message.getCompactionSuspension().getName(),
                         message.getCompactionSuspension().getNonce());
-            case KEPT_LIMITS ->
-                new KeptLimits(
-                        message.getKeptLimits().getName(),
-                        TopicIds.fromProto(message.getKeptLimits().getTopicId()),
-                        Map.copyOf(message.getKeptLimits().getLimitsMap()));
+            case KEPT_LIMITS -> {
+                CatalogRecord.KeptLimits kept = message.getKeptLimits();
+                yield new KeptLimits(
+                        kept.getName(),
+                        TopicIds.fromProto(kept.getTopicId()),
+                        Map.copyOf(kept.getLimitsMap()),
+                        Map.copyOf(kept.getSeparatesLimits() ? kept.getFormerLimitsMap() : kept.getLimitsMap()));
+            }
             case RETENTION_MARGIN -> new CatalogEntry.RetentionMargin(message.getRetentionMargin());
             case LISTED_SITE -> new CatalogEntry.ListedSite(message.getListedSite());
             case TOPIC_FILTER -> decodeFilter(message.getTopicFilter());
@@ -209,6 +222,11 @@ final class CatalogCodec {
                         message.getWithheldReaders().getName(),
                         TopicIds.fromProto(message.getWithheldReaders().getOriginTopicId()),
                         Set.copyOf(message.getWithheldReaders().getPrincipalsList()));
+            case FORMER_READERS ->
+                new CatalogEntry.FormerReaders(
+                        message.getFormerReaders().getName(),
+                        TopicIds.fromProto(message.getFormerReaders().getOriginTopicId()),
+                        Set.copyOf(message.getFormerReaders().getPrincipalsList()));
             case ENTRY_NOT_SET -> throw new IOException("Unknown type of catalog entry");
         };
     }

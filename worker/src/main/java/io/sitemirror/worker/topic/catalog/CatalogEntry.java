@@ -109,9 +109,20 @@ public sealed interface CatalogEntry {
     }
 
     /** Marks an ACL as created by the workers. It precedes the ACL's creation and outlives its deletion. {@code otherSites} also have it.
-     * {@code catalogIds} has the ID of each such site's catalog topic when it last listed the ACL, if that is known. A slash and a denial's version can follow. */
-    record ImportedAcl(String originSite, AclBinding binding, Set<String> otherSites, Map<String, String> catalogIds)
+     * {@code catalogIds} has the ID of each such site's catalog topic when it last listed the ACL, if that is known. A slash and a denial's version can follow.
+     * A denial with {@code protectsFormerRecords} stands for {@link FormerReaders}, and ends with them. */
+    record ImportedAcl(
+            String originSite,
+            AclBinding binding,
+            Set<String> otherSites,
+            Map<String, String> catalogIds,
+            boolean protectsFormerRecords)
             implements CatalogEntry {
+        public ImportedAcl(
+                String originSite, AclBinding binding, Set<String> otherSites, Map<String, String> catalogIds) {
+            this(originSite, binding, otherSites, catalogIds, false);
+        }
+
         public ImportedAcl(String originSite, AclBinding binding) {
             this(originSite, binding, Set.of(), Map.of());
         }
@@ -141,6 +152,18 @@ public sealed interface CatalogEntry {
         }
     }
 
+    /** The principals whose imported grants covered the copy {@code name} when its origin stopped exporting {@code originTopicId}. */
+    record FormerReaders(String name, Uuid originTopicId, Set<String> principals) implements CatalogEntry {
+        public static String toKey(String name, Uuid originTopicId) {
+            return VERSION_4_KEY_PREFIX + "former-readers/" + name + "/" + originTopicId;
+        }
+
+        @Override
+        public String getKey() {
+            return toKey(name, originTopicId);
+        }
+    }
+
     /** The principals because of which the copy {@code name} was last refused the records of {@code originTopicId}. */
     record WithheldReaders(String name, Uuid originTopicId, Set<String> principals) implements CatalogEntry {
         @Override
@@ -161,8 +184,17 @@ public sealed interface CatalogEntry {
         }
     }
 
-    /** By config name, the limits below which the incarnation {@code topicId} of a copy does not follow its origin. */
-    record KeptLimits(String name, Uuid topicId, Map<String, Long> limits) implements CatalogEntry {
+    /**
+     * By config name, the limits below which the incarnation {@code topicId} of a copy does not follow its origin.
+     *
+     * @param formerLimits what the records of former topics need of them; an operator has chosen the rest
+     */
+    record KeptLimits(String name, Uuid topicId, Map<String, Long> limits, Map<String, Long> formerLimits)
+            implements CatalogEntry {
+        public KeptLimits(String name, Uuid topicId, Map<String, Long> limits) {
+            this(name, topicId, limits, limits);
+        }
+
         static String toKey(String name) {
             return VERSION_2_KEY_PREFIX + "kept-limits/" + name;
         }

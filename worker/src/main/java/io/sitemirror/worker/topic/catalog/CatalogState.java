@@ -50,10 +50,20 @@ public record CatalogState(Map<String, CatalogEntry> entries) {
     }
 
     public Map<String, Long> getKeptLimits(String name, Uuid topicId) {
+        return getLimitsEntry(name, topicId).limits();
+    }
+
+    /** See {@link KeptLimits#formerLimits}. */
+    public Map<String, Long> getFormerLimits(String name, Uuid topicId) {
+        return getLimitsEntry(name, topicId).formerLimits();
+    }
+
+    /** Returns an entry without limits if none is stored. */
+    public KeptLimits getLimitsEntry(String name, Uuid topicId) {
         return entries.get(KeptLimits.toKey(name)) instanceof KeptLimits kept
                         && kept.topicId().equals(topicId)
-                ? kept.limits()
-                : Map.of();
+                ? kept
+                : new KeptLimits(name, topicId, Map.of());
     }
 
     /** Returns 0 if the copy has rejected no batch. */

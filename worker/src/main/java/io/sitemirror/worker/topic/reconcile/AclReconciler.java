@@ -80,12 +80,14 @@ final class AclReconciler {
     private final ClusterSettingsCache settings;
     private final WorkerGrants workerGrants;
     private final FormerDenials formerDenials;
+    private final FormerGrants formerGrants;
 
     AclReconciler(ReconcilerContext context, Admin admin, ClusterSettingsCache settings) {
         this.context = context;
         this.admin = admin;
         this.settings = settings;
         formerDenials = new FormerDenials(context);
+        formerGrants = new FormerGrants(context);
         workerGrants = new WorkerGrants(context.site(), context.admin()::findPrincipal);
     }
 
@@ -97,6 +99,7 @@ final class AclReconciler {
 
     Result reconcileAcls(Map<String, SiteExports> exports) {
         formerDenials.storeDenials(exports);
+        formerGrants.storeReaders(exports);
         Set<AclBinding> existingAcls;
         try {
             existingAcls = new HashSet<>(TopicAdmin.getResult(
@@ -134,6 +137,9 @@ final class AclReconciler {
         Map<AclBinding, ImportedAcl> importedAcls = getImportedAcls();
         Map<AclBinding, ImportedAcl> expectedAcls = findExpectedAcls(exports, importedAcls);
         exports.keySet().forEach(site -> addDerivedDenials(site, exports, existingAcls, importedAcls, expectedAcls));
+        Predicate<AclBinding> isOperatorAcl = acl -> existingAcls.contains(acl) && !importedAcls.containsKey(acl);
+        expectedAcls.keySet().removeIf(isOperatorAcl);
+        formerGrants.restrictGrants(exports, expectedAcls, this::isWorkerPrincipal);
         formerDenials
                 .listDenials(
                         exports,
@@ -143,7 +149,7 @@ final class AclReconciler {
                                         expectedAcls.keySet().stream())
                                 .collect(Collectors.toSet()))
                 .forEach(denial -> expectedAcls.put(denial.binding(), denial));
-        expectedAcls.keySet().removeIf(acl -> existingAcls.contains(acl) && !importedAcls.containsKey(acl));
+        expectedAcls.keySet().removeIf(isOperatorAcl);
         boolean alterable = authorization.alterable();
         if (!isSyncEnabled() && !expectedAcls.isEmpty()) {
             Set<ResourcePattern> restricted =

@@ -122,14 +122,18 @@ final class CopyConfigurator {
         copies.forEach((name, copy) -> {
             Map<String, String> current = configCache.getConfigs(name);
             if (!current.isEmpty()) {
-                Map<String, Long> storedLimits = context.store().getState().getKeptLimits(name, copy.topicId());
-                Derivation derivation = deriveConfigs(name, collectInputs(name, copy, current, storedLimits));
+                KeptLimits stored = context.store().getState().getLimitsEntry(name, copy.topicId());
+                Derivation derivation = deriveConfigs(name, collectInputs(name, copy, current, stored.limits()));
                 if (copy.storedOrigin() == null && !copyProblems.admitCopy(name, derivation.retention())) {
                     return;
                 }
-                Map<String, Long> keptLimits = derivation.retention().getKeptLimits();
-                if (!keptLimits.equals(storedLimits)) {
-                    changedLimits.add(new KeptLimits(name, copy.topicId(), keptLimits));
+                KeptLimits kept = new KeptLimits(
+                        name,
+                        copy.topicId(),
+                        derivation.retention().getKeptLimits(),
+                        derivation.retention().findFormerLimits(stored.formerLimits()));
+                if (!kept.equals(stored)) {
+                    changedLimits.add(kept);
                 }
                 copyProblems.reportRetention(name, derivation.retention());
                 messageLimits.put(name, CopyConfigs.getMaxMessageBytes(derivation.configs()));

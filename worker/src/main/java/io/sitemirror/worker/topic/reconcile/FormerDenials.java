@@ -41,7 +41,7 @@ record FormerDenials(ReconcilerContext context) {
     void storeDenials(Map<String, SiteExports> exports) {
         CatalogState state = context.store().getState();
         Map<ResourcePattern, List<AccessControlEntry>> importedEntries = state.getEntries(ImportedAcl.class).stream()
-                .filter(entry -> !entry.originSite().equals(context.site()))
+                .filter(entry -> !entry.originSite().equals(context.site()) && !entry.protectsFormerRecords())
                 .map(ImportedAcl::binding)
                 .collect(Collectors.groupingBy(
                         AclBinding::pattern, Collectors.mapping(AclBinding::entry, Collectors.toList())));
@@ -125,7 +125,9 @@ record FormerDenials(ReconcilerContext context) {
                         former.originSite(),
                         unused -> new TopicAccess(originExports.aclPolicy(), originExports.acls()));
                 reportRefusedReaders(
-                        former,
+                        context,
+                        former.name(),
+                        former.originSite(),
                         bindings.stream()
                                 .map(binding -> binding.entry().equals(PLACEHOLDER)
                                         ? TopicAccess.ANY_PRINCIPAL
@@ -137,14 +139,15 @@ record FormerDenials(ReconcilerContext context) {
         return denials;
     }
 
-    private void reportRefusedReaders(FormerAcls former, Set<String> principals) {
+    static void reportRefusedReaders(
+            ReconcilerContext context, String name, String originSite, Set<String> principals) {
         if (!principals.isEmpty()) {
             context.problems()
                     .report(
                             "copy_keeps_denials",
-                            former.name(),
+                            name,
                             CopyAdmission.formatPrincipals(principals) + " may read the topic at site "
-                                    + former.originSite()
+                                    + originSite
                                     + ", but not this copy, which can hold the records of a former topic that refused them.",
                             CopyAdmission.FORMER_RECORDS_FIX);
         }

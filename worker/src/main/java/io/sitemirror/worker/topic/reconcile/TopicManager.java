@@ -39,6 +39,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
@@ -137,6 +138,7 @@ public final class TopicManager implements AutoCloseable {
             CopyAdopter adopter,
             PeerAdopter peerAdopter,
             BiFunction<Uuid, OriginTopic, CopyLimits> copyLimits,
+            Predicate<RemoteTopic> mayRetainFormerRecords,
             Function<RemoteTopic, FormerTopics> findFormerTopics,
             CompactionPauses.PolicyLookup policyLookup,
             ProblemRegistry problems) {
@@ -147,6 +149,7 @@ public final class TopicManager implements AutoCloseable {
                 store,
                 new CycleProblems(site, problems),
                 copyLimits,
+                mayRetainFormerRecords,
                 System::nanoTime);
         TopicManager manager = new TopicManager(
                 context,

@@ -51,6 +51,8 @@ class CatalogCodecTest {
                 new CatalogEntry.RetentionMargin("north.orders"),
                 new CatalogEntry.ListedSite("north"),
                 new CatalogEntry.FormerAcls("north", "north.orders", new Uuid(3, 4), Set.of(ACL)),
+                new CatalogEntry.ImportedAcl("north", ACL, Set.of(), Map.of(), true),
+                new CatalogEntry.FormerReaders("north.orders", new Uuid(3, 4), Set.of("User:clerk")),
                 new CatalogEntry.WithheldReaders("north.orders", new Uuid(3, 4), Set.of("User:analyst")),
                 new CatalogEntry.DenialVersions("digest", List.of(-1L, 2L)),
                 new CatalogEntry.DeliveredOffsets("harbor", new Uuid(3, 4), Map.of(0, 5L, 2, 0L), 9),
@@ -64,6 +66,7 @@ class CatalogCodecTest {
                                                 "flows: [{from: north, to: east, exclude: audit}]"))
                                         .limitEndTime(5),
                                 TopicSelection.fromConfig(TestConfigs.createThreeSites("topics: {exclude: audit}")))),
+                new CatalogEntry.KeptLimits("north.bills", new Uuid(1, 2), Map.of("retention.ms", 9L), Map.of()),
                 new CatalogEntry.KeptLimits("north.orders", new Uuid(1, 2), Map.of("retention.ms", Long.MAX_VALUE)),
                 new CatalogEntry.Adoption(
                         "north.orders",
@@ -110,7 +113,9 @@ class CatalogCodecTest {
 
     /** Workers that know only format version 1 read every key with its prefix, and no other. */
     private static void assertKeyPrefix(CatalogEntry entry) {
-        if (entry instanceof CatalogEntry.FormerAcls || entry instanceof CatalogEntry.WithheldReaders) {
+        if (entry instanceof CatalogEntry.FormerAcls
+                || entry instanceof CatalogEntry.FormerReaders
+                || entry instanceof CatalogEntry.WithheldReaders) {
             assertThat(entry.getKey()).startsWith("v4/");
             return;
         }

@@ -18,6 +18,7 @@ import io.sitemirror.worker.status.Problem;
 import io.sitemirror.worker.testing.TestConfigs;
 import io.sitemirror.worker.topic.AclPolicy;
 import io.sitemirror.worker.topic.AppliedSettings;
+import io.sitemirror.worker.topic.FormerTopics;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.Restriction;
@@ -307,28 +308,68 @@ class CopyAdmissionIT {
     }
 
     /** A recreated topic's records follow the former topic's in the same copy. */
-    @Test
-    void grantOnARecreatedTopicDoesNotCoverTheFormerRecords() {
+    @ParameterizedTest
+    @CsvSource({"wages, newcomer, false", "bonuses, newcomer, true", "pensions, *, false", "tips, *, true"})
+    void grantOnARecreatedTopicDoesNotCoverTheFormerRecords(String name, String principal, boolean precedesTopic) {
+        String copy = "north." + name;
         harbor.config.set(TestConfigs.createThreeSites("replication: {sync-acls: true}"));
-        grantLocally("north.wages", "worker");
-        exportTopic("wages", AclPolicy.DENY_BY_DEFAULT, createAcl(TOPIC, "wages", "clerk", ALLOW, READ));
-        waitForCopying("north.wages");
+        grantLocally(copy, "worker");
+        AclBinding formerGrant = createAcl(TOPIC, name, "clerk", ALLOW, READ);
+        exportTopic(name, AclPolicy.DENY_BY_DEFAULT, formerGrant, createAcl(TOPIC, name, "worker", ALLOW, READ));
+        waitForCopying(copy);
 
+        AclBinding grant = createAcl(TOPIC, name, principal, ALLOW, READ);
+        if (precedesTopic) {
+            exportTopic("unrelated", AclPolicy.DENY_BY_DEFAULT, grant);
+            for (int cycleIndex = 0; cycleIndex < 3; cycleIndex++) {
+                assertThat(mayRead(copy, "User:newcomer")).isFalse();
+                harbor.runCyclesUntil(() -> {});
+            }
+        }
         exportOrigin(
-                new OriginTopic("north", "wages", Uuid.randomUuid(), 1, Map.of()),
+                new OriginTopic("north", name, Uuid.randomUuid(), 1, Map.of()),
                 AclPolicy.DENY_BY_DEFAULT,
-                createAcl(TOPIC, "wages", "newcomer", ALLOW, READ));
-        harbor.runCyclesUntil(
-                () -> assertThat(describeAcls()).contains(createAcl(TOPIC, "north.wages", "newcomer", ALLOW, READ)));
+                formerGrant,
+                grant);
+        for (int cycleIndex = 0; cycleIndex < 3; cycleIndex++) {
+            assertThat(mayRead(copy, "User:newcomer")).isFalse();
+            harbor.replaceLeader();
+            harbor.runCyclesUntil(() -> {});
+        }
+        assertThat(mayRead(copy, "User:clerk")).isTrue();
+        assertThat(harbor.findProblems(copy)).extracting(Problem::kind).containsExactly("copy_keeps_denials");
 
-        TopicAccess access = new TopicAccess(
-                AclPolicy.DENY_BY_DEFAULT, harbor.reconcileAcls().localAcls());
+        resetConfig();
+        assertThat(mayRead(copy, "User:newcomer")).isFalse();
+        assertThat(mayRead(copy, "User:newcomer")).isFalse();
+
+        harbor.config.set(TestConfigs.createThreeSites("replication: {sync-acls: true}"));
+        harbor.namesWithoutFormerRecords.add(copy);
+        harbor.runCyclesUntil(() -> assertThat(mayRead(copy, "User:newcomer")).isTrue());
+        harbor.namesWithoutFormerRecords.clear();
+        harbor.runCyclesUntil(() -> assertThat(harbor.findProblems(copy)).isEmpty());
+    }
+
+    /** The former topic ended before this site had a copy, which other sites fill with its records. */
+    @Test
+    void grantDoesNotCoverAFormerTopicThatOnlyPeersHaveKnown() {
+        harbor.config.set(TestConfigs.createThreeSites("replication: {sync-acls: true}"));
+        grantLocally("north.royalties", "worker");
+        harbor.formerTopics.put("north.royalties", new FormerTopics(2, Map.of()));
+        exportTopic("royalties", AclPolicy.DENY_BY_DEFAULT, createAcl(TOPIC, "royalties", "newcomer", ALLOW, READ));
+        waitForCopying("north.royalties");
+        harbor.formerTopics.clear();
+
+        boolean readable = mayRead("north.royalties", "User:newcomer");
         expectFailure(
                 "acl-cleanup-exposes-former-records",
                 "access to the former records",
-                () -> assertThat(access.mayRead("north.wages", "User:newcomer"))
-                        .as("access to the former records")
-                        .isFalse());
+                () -> assertThat(readable).as("access to the former records").isFalse());
+    }
+
+    /** Reconciles the ACLs once. */
+    private boolean mayRead(String copy, String principal) {
+        return new TopicAccess(AclPolicy.DENY_BY_DEFAULT, harbor.reconcileAcls().localAcls()).mayRead(copy, principal);
     }
 
     @Test

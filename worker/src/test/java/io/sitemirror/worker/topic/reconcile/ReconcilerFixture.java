@@ -80,6 +80,7 @@ final class ReconcilerFixture implements AutoCloseable {
     private final KafkaEventLoop eventLoop = clients.startEventLoop("lister");
     Duration clockOffset = Duration.ZERO;
     final Map<String, CopyLimits> limitsByOriginName = new HashMap<>();
+    final Set<String> namesWithoutFormerRecords = new HashSet<>();
     private final ReconcilerContext context = new ReconcilerContext(
             "harbor",
             config,
@@ -87,6 +88,7 @@ final class ReconcilerFixture implements AutoCloseable {
             store,
             new CycleProblems("harbor", problems),
             (topicId, origin) -> limitsByOriginName.getOrDefault(origin.name(), CopyLimits.NONE),
+            copy -> !namesWithoutFormerRecords.contains(copy.name()),
             () -> System.nanoTime() + clockOffset.toNanos());
     private final TopicDiscovery discovery = new TopicDiscovery(context);
     private final ClusterSettingsCache settings = new ClusterSettingsCache(admin, context.nanoClock());
@@ -158,6 +160,7 @@ final class ReconcilerFixture implements AutoCloseable {
                 otherStore,
                 context.problems(),
                 context.copyLimits(),
+                context.mayRetainFormerRecords(),
                 context.nanoClock());
         return new AclReconciler(otherContext, admin, settings).reconcileAcls(exports);
     }
@@ -224,6 +227,7 @@ final class ReconcilerFixture implements AutoCloseable {
                 store,
                 context.problems(),
                 context.copyLimits(),
+                context.mayRetainFormerRecords(),
                 () -> clockOffset.toNanos());
     }
 
