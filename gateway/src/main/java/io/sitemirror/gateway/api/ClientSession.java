@@ -102,6 +102,12 @@ public final class ClientSession implements RequestHandler {
         return sasl.expectsBareToken();
     }
 
+    /** Clients leave their connections to the bootstrap node and to a former site's nodes open for minutes. */
+    @Override
+    public boolean isEvictable() {
+        return context.brokerId() == SessionContext.ANY_BROKER;
+    }
+
     @Override
     public void close() {
         fetches.close();

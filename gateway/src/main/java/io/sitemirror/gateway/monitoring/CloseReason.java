@@ -12,6 +12,8 @@ public enum CloseReason {
     TIMEOUT("Check the client and its network."),
     MEMORY("Give the gateway a larger heap, or run more gateways."),
     BROKER("Check that broker. Its listener must not require a client certificate."),
+    /** An idle connection to no particular broker has made room for a new one. */
+    IDLE(null),
     /** The client has ended the exchange, or the gateway serves no site, which another problem explains. */
     OTHER(null);
 

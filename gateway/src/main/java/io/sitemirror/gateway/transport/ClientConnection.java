@@ -40,9 +40,6 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     private static final int MAX_QUEUED_FRAME_COUNT = 8;
     private static final int MAX_OVERLAPPING_REQUEST_COUNT = 5;
 
-    /** A smaller parsed request never waits for memory, so that heartbeats and usual commits are not delayed. */
-    private static final int MIN_BUDGETED_HEAP_BYTES = 4 << 10;
-
     private static final long HEAP_RETRY_MS = 20;
 
     private static final long STALLED_WRITE_MS = 1_000;
@@ -74,6 +71,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     private boolean advancing;
     private boolean admitted;
     private boolean confirming;
+    private boolean reportedIdle;
     /** Whether the client has sent a write that is answered. */
     private boolean awaitsAcknowledgements;
 
@@ -219,11 +217,22 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         if (!admitted && requestCount > 0 && currentHandler.isAuthenticated()) {
             admitted = true;
             shared.clients().markAuthenticated(channel);
+            decoder.budgetSmallFrames();
         }
+        reportIdle(
+                currentHandler,
+                exchanges.isEmpty() && queuedFrames.isEmpty() && completedWriteCount == startedWriteCount);
         decoder.setPaused(
                 channel,
-                queuedFrames.size() >= MAX_QUEUED_FRAME_COUNT || queuedBytes >= FrameDecoder.MIN_BUDGETED_BYTES);
+                queuedFrames.size() >= MAX_QUEUED_FRAME_COUNT || queuedBytes >= FrameDecoder.LARGE_FRAME_BYTES);
         closeIfDrained();
+    }
+
+    private void reportIdle(RequestHandler currentHandler, boolean idle) {
+        if (idle != reportedIdle && currentHandler.isEvictable()) {
+            reportedIdle = idle;
+            shared.clients().setIdle(channel, idle);
+        }
     }
 
     private void closeIfDrained() {
@@ -280,6 +289,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
         Frame frame = queuedFrames.remove();
         queuedBytes -= content.readableBytes();
         requestCount++;
+        reportIdle(currentHandler, false);
         awaitsAcknowledgements |= request.body() instanceof ProduceRequestData produce && produce.acks() != 0;
         shared.monitor().countRequest(request.getApi(), content.readableBytes());
         CompletableFuture<Reply> reply;
@@ -302,7 +312,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     }
 
     private static long getBudgetedBytes(Request request) {
-        return request.heapBytes() < MIN_BUDGETED_HEAP_BYTES ? 0 : request.heapBytes();
+        return request.heapBytes() < MemoryBudget.MIN_BUDGETED_BYTES ? 0 : request.heapBytes();
     }
 
     private void finishExchange(Exchange exchange) {

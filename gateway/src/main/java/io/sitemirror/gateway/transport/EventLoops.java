@@ -12,6 +12,7 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.epoll.Epoll;
@@ -56,13 +57,15 @@ public final class EventLoops implements AutoCloseable {
     /** Chunks of 16 MiB, so that the largest usual response is pooled. */
     private static final int CHUNK_ORDER = 11;
 
+    /** A frame that waits for a budget retains its first read, which only the limit of connections bounds. */
+    private static final int MAX_READ_BYTES = 16 << 10;
+
     /** A waiting request retains its read buffer, so that starts small. */
     private static final RecvByteBufAllocator REQUEST_READ_SIZES =
-            new AdaptiveRecvByteBufAllocator(1 << 10, 1 << 10, 256 << 10);
+            new AdaptiveRecvByteBufAllocator(1 << 10, 1 << 10, MAX_READ_BYTES);
 
     /** A broker writes a header and its records separately. A buffer that had adapted to the header would split the records. */
-    private static final RecvByteBufAllocator RESPONSE_READ_SIZES =
-            new AdaptiveRecvByteBufAllocator(16 << 10, 16 << 10, 256 << 10);
+    private static final RecvByteBufAllocator RESPONSE_READ_SIZES = new FixedRecvByteBufAllocator(MAX_READ_BYTES);
 
     private final EventLoopGroup group;
     private final Map<HostPort, ChannelGroup> brokerChannels = new ConcurrentHashMap<>();
@@ -156,7 +159,7 @@ public final class EventLoops implements AutoCloseable {
                         entry -> Labels.of("budget", entry.getKey()))
                 .addGauge(
                         "gateway_memory_budget_ratio",
-                        "The used part of a memory budget. Messages of 4 MiB wait above 0.5, and others above 1.",
+                        "The used part of a memory budget. Messages wait above 0.5 from 4 MiB, above 1 from 64 KiB, and above 1.5 from 4 KiB.",
                         entry -> (double) entry.getValue().getUsedBytes()
                                 / shared.limits().bufferedBytes());
     }

@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * of the frames has paused it, or while the budget has no memory for the next one.
  */
 final class FrameDecoder extends ChannelInboundHandlerAdapter {
-    /** Smaller frames never wait for memory, so that large transfers delay no heartbeat or commit. */
-    static final int MIN_BUDGETED_BYTES = 64 << 10;
+    /** Smaller frames need no admission, and include each SASL token. */
+    static final int LARGE_FRAME_BYTES = 64 << 10;
 
     private static final long BUDGET_RETRY_MS = 5;
 
@@ -30,6 +30,7 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
     private final MemoryBudget budget;
     private final int maxFrameBytes;
     private BooleanSupplier largeFrameAdmission = () -> true;
+    private int minBudgetedBytes = MemoryBudget.MIN_BUDGETED_BYTES;
     private int lengthByteCount;
     private int frameLength;
     private @Nullable Frame partialFrame;
@@ -44,9 +45,17 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
         this.maxFrameBytes = maxFrameBytes;
     }
 
-    /** A frame of {@link #MIN_BUDGETED_BYTES} or more waits until {@code admission} returns true. */
+    /**
+     * A frame of {@link #LARGE_FRAME_BYTES} or more waits until {@code admission} returns true. Smaller ones are outside the budget
+     * until {@link #budgetSmallFrames}, so that unauthenticated clients cannot exhaust it.
+     */
     void setLargeFrameAdmission(BooleanSupplier admission) {
         largeFrameAdmission = admission;
+        minBudgetedBytes = LARGE_FRAME_BYTES;
+    }
+
+    void budgetSmallFrames() {
+        minBudgetedBytes = MemoryBudget.MIN_BUDGETED_BYTES;
     }
 
     /** Returns {@code sizes}, changed to read the rest of a frame into that frame. No handler may precede this decoder then. */
@@ -138,26 +147,34 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
                     "The frame length %d is not between 1 and %d; the peer may use another security.protocol"
                             .formatted(frameLength, maxFrameBytes)));
             context.close();
-        } else if (lengthByteCount == Integer.BYTES
-                && frameLength >= MIN_BUDGETED_BYTES
-                && !largeFrameAdmission.getAsBoolean()) {
+        } else if (lengthByteCount == Integer.BYTES && !admitFrame()) {
             awaitBudget(context);
         }
+    }
+
+    private boolean admitFrame() {
+        return frameLength < LARGE_FRAME_BYTES || largeFrameAdmission.getAsBoolean();
     }
 
     private void readContent(ChannelHandlerContext context, ByteBuf input) {
         Frame frame = partialFrame;
         if (frame == null) {
-            boolean budgeted = frameLength >= MIN_BUDGETED_BYTES;
-            if (!budgeted && input.readableBytes() >= frameLength) {
-                deliverFrame(context, new Frame(input.readRetainedSlice(frameLength), budget, 0));
-                return;
-            }
-            if (budgeted && !(largeFrameAdmission.getAsBoolean() && budget.tryReserve(frameLength))) {
+            int budgetedBytes = frameLength >= minBudgetedBytes ? frameLength : 0;
+            if (budgetedBytes > 0 && !(admitFrame() && budget.tryReserve(budgetedBytes))) {
                 awaitBudget(context);
                 return;
             }
-            frame = new Frame(context.alloc().ioBuffer(frameLength, frameLength), budget, budgeted ? frameLength : 0);
+            if (input.readableBytes() >= frameLength) {
+                deliverFrame(context, new Frame(input.readRetainedSlice(frameLength), budget, budgetedBytes));
+                return;
+            }
+            try {
+                frame = new Frame(context.alloc().ioBuffer(frameLength, frameLength), budget, budgetedBytes);
+            } catch (OutOfMemoryError e) {
+                // Exhausted direct memory ends only this connection, so its reservation must not outlast it.
+                budget.release(budgetedBytes);
+                throw e;
+            }
             partialFrame = frame;
         }
         ByteBuf content = frame.getContent();

@@ -22,7 +22,8 @@ public record Limits(
         Duration idleTimeout) {
     /** The request size is Kafka's default for {@code socket.request.max.bytes}. Direct memory has the limit of the heap. */
     public static final Limits DEFAULT = new Limits(
-            computeMaxConnectionCount(getMaxDescriptorCount()),
+            computeMaxConnectionCount(
+                    getMaxDescriptorCount(), Runtime.getRuntime().maxMemory()),
             4_096,
             100 << 20,
             Runtime.getRuntime().maxMemory() / 8,
@@ -40,10 +41,14 @@ public record Limits(
     /** For the listening ports, and for the gateway's own connections, without which it could not follow a switch. */
     private static final int RESERVED_DESCRIPTOR_COUNT = 2_048;
 
+    /** The read buffer that a waiting connection holds outside the budgets is 40% of this, and its objects are 15%. */
+    private static final int MEMORY_BYTES_PER_CONNECTION = 40 << 10;
+
     /** Each client connection has a second file descriptor for its broker. */
-    static int computeMaxConnectionCount(long maxDescriptorCount) {
+    static int computeMaxConnectionCount(long maxDescriptorCount, long maxMemoryBytes) {
         long reservedCount = Math.min(RESERVED_DESCRIPTOR_COUNT, maxDescriptorCount / 2);
-        return (int) Math.min(MAX_CONNECTION_COUNT, (maxDescriptorCount - reservedCount) / 2);
+        long count = Math.min((maxDescriptorCount - reservedCount) / 2, maxMemoryBytes / MEMORY_BYTES_PER_CONNECTION);
+        return (int) Math.min(MAX_CONNECTION_COUNT, count);
     }
 
     private static long getMaxDescriptorCount() {

@@ -4,6 +4,12 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** Bounds the total size of messages. One may exceed the remainder, so that any size can pass. Thread-safe. */
 final class MemoryBudget {
+    /** A smaller message is not counted, so that heartbeats and usual commits never wait. */
+    static final int MIN_BUDGETED_BYTES = 4 << 10;
+
+    /** Smaller messages may exceed the budget by half, so that large transfers delay no metadata. */
+    private static final int MEDIUM_MESSAGE_BYTES = 64 << 10;
+
     /** Messages of this size leave half of the budget to smaller ones. */
     private static final int LARGE_MESSAGE_BYTES = 4 << 20;
 
@@ -43,6 +49,9 @@ final class MemoryBudget {
     }
 
     private long getReserveBytes(long messageBytes) {
+        if (messageBytes < MEDIUM_MESSAGE_BYTES) {
+            return -totalBytes / 2;
+        }
         return messageBytes < LARGE_MESSAGE_BYTES ? 0 : totalBytes / 2;
     }
 }

@@ -28,5 +28,10 @@ public interface RequestHandler {
         return false;
     }
 
+    /** Returns whether the client loses nothing if the connection is closed between two requests. The result is constant. */
+    default boolean isEvictable() {
+        return false;
+    }
+
     void close();
 }

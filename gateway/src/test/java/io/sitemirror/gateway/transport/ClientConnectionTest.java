@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.PooledByteBufAllocator;
 import io.sitemirror.gateway.monitoring.Monitor;
 import io.sitemirror.gateway.testing.RawClient;
 import io.sitemirror.worker.config.HostPort;
@@ -35,10 +37,13 @@ import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitReque
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslAuthenticateResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -53,6 +58,7 @@ class ClientConnectionTest {
     private final AtomicInteger startedCount = new AtomicInteger();
     private final AtomicInteger closedCount = new AtomicInteger();
     private volatile boolean authenticated = true;
+    private volatile boolean opensEvictable;
     private volatile Function<Request, CompletableFuture<Reply>> responder = ClientConnectionTest::echoRequest;
     private final Monitor monitor = new Monitor(System::nanoTime);
     private final AtomicInteger openedCount = new AtomicInteger();
@@ -310,6 +316,37 @@ class ClientConnectionTest {
         }
     }
 
+    /** After a switch, each consumer has idle connections to the former site's nodes. */
+    @Test
+    void connectionAtTheLimitReplacesOnlyAnIdleEvictableOne() throws Exception {
+        listen(new Limits(3, 10, MAX_REQUEST_BYTES, 1, LONG_TIMEOUT, LONG_TIMEOUT));
+        CompletableFuture<Void> answer = new CompletableFuture<>();
+        responder = request -> request.getApi() == ApiKeys.METADATA
+                ? answer.thenApplyAsync(unused -> request.createReply(new MetadataResponseData()), loopExecutor)
+                : echoRequest(request);
+        try (RawClient retained = RawClient.connect(port)) {
+            sendEcho(retained, 1);
+            opensEvictable = true;
+            try (RawClient waiting = RawClient.connect(port)) {
+                waiting.writeBytes(waiting.encodeRequest(createMetadataRequest(1), 4));
+                await().until(() -> startedCount.get() == 2);
+                try (RawClient idle = RawClient.connect(port)) {
+                    sendEcho(idle, 1);
+                    await().ignoreExceptions().untilAsserted(() -> {
+                        try (RawClient later = RawClient.connect(port)) {
+                            sendEcho(later, 1);
+                        }
+                    });
+                    assertThat(idle.awaitClose()).isZero();
+                }
+                answer.complete(null);
+                assertThat(waiting.readResponse(MetadataResponseData.class).topics())
+                        .isEmpty();
+            }
+            sendEcho(retained, 1);
+        }
+    }
+
     @Test
     void idleUnauthenticatedConnectionsDisplaceNeitherClientsNorNewLogins() throws Exception {
         listen(new Limits(10, 1, MAX_REQUEST_BYTES, 1, LONG_TIMEOUT, LONG_TIMEOUT));
@@ -367,6 +404,62 @@ class ClientConnectionTest {
         }
     }
 
+    /** Each is a producer whose broker does not answer. */
+    @Test
+    void smallRequestsWaitOnceTheyExceedTheBudgetByHalf() throws Exception {
+        listen(new Limits(10, 10, MAX_REQUEST_BYTES, 100_000, LONG_TIMEOUT, LONG_TIMEOUT));
+        CompletableFuture<Void> release = new CompletableFuture<>();
+        responder = request -> request.getApi() == ApiKeys.PRODUCE
+                ? release.thenApplyAsync(unused -> request.createReply(new ProduceResponseData()), loopExecutor)
+                : echoRequest(request);
+        try (RawClient producer = RawClient.connect(port);
+                RawClient small = RawClient.connect(port)) {
+            sendEcho(producer, 1);
+            for (int count = 0; count < 4; count++) {
+                producer.writeBytes(producer.encodeRequest(createProduceRequest(60_000), 9));
+            }
+            await().until(() -> startedCount.get() >= 4);
+            for (int count = 0; count < 20; count++) {
+                sendEcho(small, 100);
+            }
+            assertThat(startedCount).hasValue(24);
+
+            release.complete(null);
+            await().until(() -> startedCount.get() == 25);
+        }
+    }
+
+    @Test
+    void requestThatWaitsForTheBudgetHoldsOnlyASmallBuffer() throws Exception {
+        listen(new Limits(100, 100, MAX_REQUEST_BYTES, 1, LONG_TIMEOUT, LONG_TIMEOUT));
+        PooledByteBufAllocator allocator = fetchAllocator();
+        responder = request -> request.getApi() == ApiKeys.PRODUCE
+                ? new CompletableFuture<>()
+                : completedFuture(request.createReply(new SaslAuthenticateResponseData()));
+        List<RawClient> clients = new ArrayList<>();
+        try {
+            for (int count = 0; count < 40; count++) {
+                clients.add(RawClient.connect(port));
+                // An adaptive buffer grows with these.
+                var request = new SaslAuthenticateRequestData().setAuthBytes(new byte[900_000]);
+                clients.get(count).sendRequest(request, 2, SaslAuthenticateResponseData.class);
+            }
+            long initialBytes = allocator.pinnedDirectMemory();
+            for (RawClient client : clients) {
+                client.writeBytes(client.encodeRequest(createProduceRequest(70_000), 9));
+            }
+            try (RawClient small = RawClient.connect(port)) {
+                small.sendRequest(new SaslAuthenticateRequestData(), 2, SaslAuthenticateResponseData.class);
+            }
+
+            assertThat(allocator.pinnedDirectMemory() - initialBytes).isLessThan(clients.size() * 32_768L);
+        } finally {
+            for (RawClient client : clients) {
+                client.close();
+            }
+        }
+    }
+
     @Test
     void requestThatWouldExpandBeyondTheLimitIsNotParsedToItsEnd() throws Exception {
         listen(Limits.DEFAULT);
@@ -409,6 +502,35 @@ class ClientConnectionTest {
             loops.retainBrokers(Set.of());
             assertThat(client.awaitClose()).isZero();
         }
+    }
+
+    private PooledByteBufAllocator fetchAllocator() throws Exception {
+        CompletableFuture<ByteBufAllocator> allocator = new CompletableFuture<>();
+        int gatewayPort = loops.listen(
+                new HostPort("127.0.0.1", 0),
+                null,
+                client -> client.connectBroker(new HostPort("127.0.0.1", port), null, () -> {})
+                        .thenCompose(broker -> broker.sendRetainedRequest(new SaslAuthenticateRequestData(), 2, "test"))
+                        .thenApply(response -> {
+                            allocator.complete(response.frame().getContent().alloc());
+                            response.frame().release();
+                            return createHandler();
+                        }));
+        RawClient client = RawClient.connect(gatewayPort);
+        try {
+            return (PooledByteBufAllocator) allocator.get();
+        } finally {
+            client.close();
+        }
+    }
+
+    private static ProduceRequestData createProduceRequest(int recordBytes) {
+        ProduceRequestData request = new ProduceRequestData();
+        request.topicData()
+                .add(new TopicProduceData()
+                        .setPartitionData(List.of(new PartitionProduceData()
+                                .setRecords(MemoryRecords.readableRecords(ByteBuffer.allocate(recordBytes))))));
+        return request;
     }
 
     private List<String> listProblemSubjects() {
@@ -463,7 +585,13 @@ class ClientConnectionTest {
     }
 
     private RequestHandler createHandler(Function<Request, CompletableFuture<Reply>> answerRequest) {
+        boolean evictable = opensEvictable;
         return new RequestHandler() {
+            @Override
+            public boolean isEvictable() {
+                return evictable;
+            }
+
             @Override
             public CompletableFuture<Reply> handleRequest(Request request) {
                 startedCount.incrementAndGet();
