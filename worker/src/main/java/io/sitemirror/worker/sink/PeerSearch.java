@@ -101,6 +101,11 @@ final class PeerSearch {
         return attempt != null;
     }
 
+    /** Returns for how long the peer that is asked to be followed has been unable to serve, or 0 during another query. */
+    long getFollowUnavailableNanos() {
+        return attempt != null && attempt.query.request().follow() ? attempt.subscription.getUnavailableNanos() : 0;
+    }
+
     void cancel() {
         if (attempt != null) {
             attempt.subscription.cancel();

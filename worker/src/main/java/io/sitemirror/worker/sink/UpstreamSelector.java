@@ -7,6 +7,7 @@ import io.sitemirror.worker.feed.CopyListener;
 import io.sitemirror.worker.feed.CopyRequest;
 import io.sitemirror.worker.feed.CopyStart;
 import io.sitemirror.worker.feed.CopySubscription;
+import io.sitemirror.worker.feed.FeedProtocol;
 import io.sitemirror.worker.feed.OriginState;
 import io.sitemirror.worker.feed.OriginState.Verdict;
 import io.sitemirror.worker.feed.RecordBlock;
@@ -94,6 +95,9 @@ final class UpstreamSelector implements PeerSearch.Listener {
 
     private long nextRelayNanos;
     private boolean hasSeveralPeers;
+
+    /** How many followed peers have stalled since the origin last served the partition. Each passes the turn to the next. */
+    private int stalledPeerCount;
 
     /** Whether the search has given up on a peer whose answer is still awaited. */
     private boolean skipsAwaitedPeer;
@@ -189,7 +193,7 @@ final class UpstreamSelector implements PeerSearch.Listener {
 
     /** Returns whether the origin is unreachable, while a peer is connected. */
     boolean isOriginDark() {
-        String peer = findLastConnectedPeer();
+        String peer = findPeerToFollow();
         return peer != null && context.peers().isUnreachable(queue.getOrigin().site(), peer);
     }
 
@@ -324,12 +328,11 @@ final class UpstreamSelector implements PeerSearch.Listener {
         updateRelay();
         boolean originServes = settings.get().isEnabled(getIndex())
                 && context.peers().isConnected(queue.getOrigin().site());
-        if (following
-                && !relayed
-                && (originServes
-                        || answers.isRequestOutdated(searchNanos)
-                        || ((hasSeveralPeers || skipsAwaitedPeer)
-                                && context.scheduler().getNanoTime() - searchNanos > ROTATION_INTERVAL_NANOS))) {
+        if (originServes) {
+            stalledPeerCount = 0;
+        }
+        if (following && !relayed && (originServes || answers.isRequestOutdated(searchNanos) || isRotationDue())) {
+            stalledPeerCount += !originServes && isFollowedPeerStalled() ? 1 : 0;
             stopFollowing();
             longerCopySite = originServes ? null : longerCopySite;
         } else if (originServes
@@ -338,6 +341,24 @@ final class UpstreamSelector implements PeerSearch.Listener {
                 && queue.getCaughtUpNanos() > searchNanos) {
             longerCopySite = null;
         }
+    }
+
+    /** Each peer is tried once without waiting for the interval. If all of them stall, the origin serves none. */
+    private boolean isRotationDue() {
+        return ((hasSeveralPeers || skipsAwaitedPeer)
+                        && context.scheduler().getNanoTime() - searchNanos > ROTATION_INTERVAL_NANOS)
+                || (hasSeveralPeers
+                        && isFollowedPeerStalled()
+                        && stalledPeerCount < listConnectedPeers().size() - 1);
+    }
+
+    /** A followed peer reports a stall while it receives no records from the origin. */
+    private boolean isFollowedPeerStalled() {
+        long unavailableNanos = search != null ? search.getFollowUnavailableNanos() : 0;
+        if (stream != null && queue.isSubscribedToPeer()) {
+            unavailableNanos = stream.getUnavailableNanos();
+        }
+        return unavailableNanos >= FeedProtocol.STALL_INTERVAL_NANOS;
     }
 
     /** Asks the peers if the origin does not serve the partition. The queue must be empty. */
@@ -371,7 +392,7 @@ final class UpstreamSelector implements PeerSearch.Listener {
                                 && (!exported || context.peers().isUnreachable(origin.site(), peer)))) {
             startSearch(
                     createRequest(exported ? Verdict.NONE : Verdict.GONE, null, null),
-                    exported ? findLastConnectedPeer() : null,
+                    exported ? findPeerToFollow() : null,
                     false);
         }
         if (search != null && !search.advance()) {
@@ -573,11 +594,15 @@ final class UpstreamSelector implements PeerSearch.Listener {
         return new CopyRequest(position, target, origin, target.lastRecord() == null || !queue.mayMissTombstones());
     }
 
-    private @Nullable String findLastConnectedPeer() {
+    private @Nullable String findPeerToFollow() {
+        List<String> peers = listConnectedPeers();
+        return peers.isEmpty() ? null : peers.get(peers.size() - 1 - stalledPeerCount % peers.size());
+    }
+
+    private List<String> listConnectedPeers() {
         return context.peers().getPeers(queue.getOrigin()).stream()
                 .filter(context.peers()::isConnected)
-                .reduce((first, second) -> second)
-                .orElse(null);
+                .toList();
     }
 
     /**

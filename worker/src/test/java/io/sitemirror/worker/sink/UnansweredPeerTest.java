@@ -1,6 +1,5 @@
 package io.sitemirror.worker.sink;
 
-import static io.sitemirror.testing.KnownBug.expectFailure;
 import static io.sitemirror.worker.sink.LongerCopyReporter.LONGER_COPY_AT_PEER;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -109,15 +108,13 @@ class UnansweredPeerTest {
         sites.cut(sites.north, south);
         sites.advanceMillis(10_000);
 
-        expectFailure("peers-follow-each-other", "Expected size", () -> {
-            for (int index = 0; index < 20; index++) {
-                partition.appendRecords(1);
-                sites.advanceMillis(2_000);
+        for (int index = 0; index < 20; index++) {
+            partition.appendRecords(1);
+            sites.advanceMillis(2_000);
 
-                assertThat(partition.getCopiedNumbers(sites.harbor)).hasSize(partition.getRecordCount());
-                assertThat(partition.getCopiedNumbers(south)).hasSize(partition.getRecordCount());
-            }
-        });
+            assertThat(partition.getCopiedNumbers(sites.harbor)).hasSize(partition.getRecordCount());
+            assertThat(partition.getCopiedNumbers(south)).hasSize(partition.getRecordCount());
+        }
     }
 
     private boolean isHarborConnectedTo(String site) {
