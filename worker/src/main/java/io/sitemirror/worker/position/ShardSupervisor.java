@@ -91,8 +91,9 @@ final class ShardSupervisor {
 
     void setScope(MirrorScope newScope) {
         if (!scope.equals(newScope)) {
+            Set<String> changedTopics = newScope.findChangedTopics(scope);
             scope = newScope;
-            getShards().forEach(shard -> shard.engine.changeScope(newScope));
+            getShards().forEach(shard -> shard.engine.changeScope(newScope, changedTopics));
         }
     }
 

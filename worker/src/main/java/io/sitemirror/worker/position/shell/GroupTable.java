@@ -120,8 +120,7 @@ final class GroupTable implements GroupListener {
     }
 
     /** Applies {@code newScope} and evaluates the positions that it can affect. */
-    void changeScope(MirrorScope newScope) {
-        Set<String> changedTopics = newScope.findChangedTopics(scope);
+    void changeScope(MirrorScope newScope, Set<String> changedTopics) {
         knownTopics.recordChange(newScope, changedTopics);
         boolean configChanged = !newScope.groups().equals(scope.groups())
                 || !Objects.equals(newScope.config().flows(), scope.config().flows())

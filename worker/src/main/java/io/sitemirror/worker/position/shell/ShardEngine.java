@@ -274,9 +274,9 @@ public final class ShardEngine implements ShardReader.Target, StoredState, Excha
         return table.getScope();
     }
 
-    /** Applies {@code scope}, and evaluates the positions that it can affect. */
-    public void changeScope(MirrorScope scope) {
-        table.changeScope(scope);
+    /** Applies {@code scope}, which differs from the current one in {@code changedTopics}, and evaluates the positions that it can affect. */
+    public void changeScope(MirrorScope scope, Set<String> changedTopics) {
+        table.changeScope(scope, changedTopics);
     }
 
     /** Sets the local brokers' {@code offsets.retention.minutes}, and how often translations are committed again. */
