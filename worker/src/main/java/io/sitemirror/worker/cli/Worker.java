@@ -10,6 +10,7 @@ import io.sitemirror.worker.coordination.WorkerInfo;
 import io.sitemirror.worker.http.HttpEndpoints;
 import io.sitemirror.worker.http.StatusService;
 import io.sitemirror.worker.http.WorkerQueries;
+import io.sitemirror.worker.kafka.DescriptorMonitor;
 import io.sitemirror.worker.kafka.KafkaClients;
 import io.sitemirror.worker.kafka.log.LogClients;
 import io.sitemirror.worker.link.netty.NettyTransport;
@@ -261,6 +262,14 @@ final class Worker {
                 () -> shared.clients().getThrottleMonitor().publishProblems(problems, System.nanoTime()),
                 1,
                 1,
+                TimeUnit.SECONDS);
+        operations.scheduleWithFixedDelay(
+                () -> DescriptorMonitor.checkProcess(
+                        problems,
+                        addresses.advertised().toString(),
+                        shared.clients().getBrokerCount()),
+                1,
+                3,
                 TimeUnit.SECONDS);
         operations.scheduleWithFixedDelay(
                 new ConfigReloader(localSite.configFile(), site, config, problems)::pollFile,

@@ -4,11 +4,13 @@ import com.sun.net.httpserver.HttpServer;
 import io.sitemirror.worker.config.HostPort;
 import io.sitemirror.worker.position.query.FailoverReport;
 import io.sitemirror.worker.position.query.MoveRequest;
+import io.sitemirror.worker.runtime.DescriptorBudget;
 import io.sitemirror.worker.status.Table;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -19,6 +21,9 @@ public final class HttpEndpoints implements AutoCloseable {
 
     /** All applications of a dark site may run their start gates at once. */
     private static final int CONNECTION_BACKLOG = 4_096;
+
+    /** Further connections wait in the kernel's backlog, where they take no file descriptor. */
+    private static final int MAX_ACTIVE_REQUEST_COUNT = 2 * THREAD_COUNT;
 
     /** Looks up the positions of one group. */
     @FunctionalInterface
@@ -39,6 +44,7 @@ public final class HttpEndpoints implements AutoCloseable {
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),
             task -> new Thread(task, "http"));
+    private final Semaphore activeRequests = new Semaphore(MAX_ACTIVE_REQUEST_COUNT);
     private final HttpServer server;
 
     private HttpEndpoints(HttpServer server) {
@@ -50,6 +56,10 @@ public final class HttpEndpoints implements AutoCloseable {
     public static HttpEndpoints bind(HostPort address) throws IOException {
         // Without this limit in seconds, a client that never finishes its request occupies a thread indefinitely.
         System.setProperty("sun.net.httpserver.maxReqTime", "5");
+        // This also bounds the connections that send no request.
+        System.setProperty(
+                "jdk.httpserver.maxConnections",
+                Integer.toString(DescriptorBudget.getProcessBudget().getHttpConnectionCount()));
         try {
             return new HttpEndpoints(
                     HttpServer.create(new InetSocketAddress(address.host(), address.port()), CONNECTION_BACKLOG));
@@ -67,11 +77,23 @@ public final class HttpEndpoints implements AutoCloseable {
 
     /** Answers each GET and HEAD request with the result of {@code router}. */
     public void serve(Function<URI, Response> router) {
-        server.setExecutor(executor);
+        server.setExecutor(this::submitRequest);
         server.createContext(
                 "/",
                 new ReadOnlyHandler(router, server.getAddress().getAddress().isLoopbackAddress()));
         server.start();
+    }
+
+    /** Runs on the thread that accepts connections, and blocks it while too many requests are active. */
+    private void submitRequest(Runnable request) {
+        activeRequests.acquireUninterruptibly();
+        executor.execute(() -> {
+            try {
+                request.run();
+            } finally {
+                activeRequests.release();
+            }
+        });
     }
 
     public int getPort() {
@@ -80,6 +102,8 @@ public final class HttpEndpoints implements AutoCloseable {
 
     @Override
     public void close() {
+        // The server waits for its thread, which may be blocked.
+        activeRequests.release(Integer.MAX_VALUE / 2);
         server.stop(0);
         executor.shutdownNow();
     }

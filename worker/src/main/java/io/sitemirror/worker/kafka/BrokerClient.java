@@ -1,6 +1,7 @@
 package io.sitemirror.worker.kafka;
 
 import io.sitemirror.worker.runtime.DaemonThreads;
+import io.sitemirror.worker.runtime.DescriptorBudget;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -254,14 +255,26 @@ public final class BrokerClient {
     /** Returns how many indexes of {@code range} may currently be used, lowest first. */
     public int getConnectionCount(ConnectionRange range) {
         List<Node> brokers = metadata.fetch().nodes();
-        return range.getCount(
-                brokers.size() == 1 && hasHighConnectionLimits(brokers.get(0).id()));
+        return brokers.size() == 1 ? getBurstCount(range, brokers.get(0).id()) : range.getCount(false);
     }
 
-    /** Returns whether the broker's connection limits are known to allow the extended ranges. */
+    /** Returns how many indexes of {@code range} the limits of the broker and of this process allow. */
+    int getBurstCount(ConnectionRange range, int brokerId) {
+        return hasHighConnectionLimits(brokerId)
+                ? range.getExtendedCount(getDescriptorCountPerBroker())
+                : range.getCount(false);
+    }
+
+    private long getDescriptorCountPerBroker() {
+        return DescriptorBudget.getProcessBudget()
+                .getConnectionCountPerBroker(metadata.fetch().nodes().size());
+    }
+
+    /** Returns whether the connection limits of the broker and of this process are known to allow extended ranges. */
     public boolean hasHighConnectionLimits(int brokerId) {
         // Bootstrap addresses have negative IDs.
         return brokerId >= 0
+                && getDescriptorCountPerBroker() >= ConnectionRange.MIN_EXTENDED_TOTAL_COUNT
                 && connectionLimits
                         .computeIfAbsent(brokerId, unused -> new ConnectionLimit())
                         .allowsExtendedRanges(this, brokerId, time.milliseconds());

@@ -64,8 +64,9 @@ public final class ConnectionPool {
 
             @Override
             public int getBurstCount(int brokerId) {
-                return range.getCount(
-                        range.isRedirectable() && eventLoop.getBrokerClient().hasHighConnectionLimits(brokerId));
+                return range.isRedirectable()
+                        ? eventLoop.getBrokerClient().getBurstCount(range, brokerId)
+                        : range.getCount(false);
             }
 
             @Override

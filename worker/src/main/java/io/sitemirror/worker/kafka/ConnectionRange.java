@@ -27,6 +27,14 @@ public enum ConnectionRange {
     public static final int INDEX_COUNT =
             1 + Arrays.stream(values()).mapToInt(range -> range.extendedCount).sum();
 
+    /** A worker's connections per broker, with all of its event loops. */
+    static final int BASE_TOTAL_COUNT = 48;
+
+    /** The same with the extended ranges for produce requests, which are not divisible. */
+    static final int MIN_EXTENDED_TOTAL_COUNT = BASE_TOTAL_COUNT + 16;
+
+    static final int MAX_TOTAL_COUNT = 480;
+
     private static final Map<ConnectionRange, Integer> FIRST_INDEXES = new EnumMap<>(ConnectionRange.class);
 
     static {
@@ -48,6 +56,13 @@ public enum ConnectionRange {
     /** Returns how many of the range's indexes may be used, lowest first. {@link ConnectionLimit} decides {@code extended}. */
     public int getCount(boolean extended) {
         return extended ? extendedCount : count;
+    }
+
+    /** Returns the part of the extended count that keeps a worker within {@code maxTotalCount} connections per broker. */
+    int getExtendedCount(long maxTotalCount) {
+        int maxAddedCount = MAX_TOTAL_COUNT - MIN_EXTENDED_TOTAL_COUNT;
+        long addedCount = Math.max(0, Math.min(maxAddedCount, maxTotalCount - MIN_EXTENDED_TOTAL_COUNT));
+        return count + (int) ((extendedCount - count) * addedCount / maxAddedCount);
     }
 
     public int getFirstIndex() {

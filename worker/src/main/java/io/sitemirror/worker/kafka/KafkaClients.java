@@ -229,6 +229,11 @@ public final class KafkaClients {
         return throttles;
     }
 
+    /** Returns the number of brokers that the controller has not fenced, or 0 before the first answer. */
+    public synchronized int getBrokerCount() {
+        return eventLoops == null ? 0 : eventLoops.getBrokerCount();
+    }
+
     /** Returns whether this process or the brokers are so busy that even trivial requests queue. */
     public synchronized boolean isContended() {
         return eventLoops != null && eventLoops.getService().isContended();

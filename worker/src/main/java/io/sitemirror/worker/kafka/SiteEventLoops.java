@@ -22,6 +22,10 @@ final class SiteEventLoops {
         return service;
     }
 
+    int getBrokerCount() {
+        return view.get().brokerIds().size();
+    }
+
     /** Adds a user, unless the service has stopped. */
     synchronized boolean tryRetain() {
         if (userCount > 0) {

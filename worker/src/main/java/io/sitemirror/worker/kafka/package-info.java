@@ -7,7 +7,8 @@
  * connections to it, which ends their requests without a timeout.
  *
  * <p>A worker normally has 48 connections per broker, which {@code ConnectionRange} divides. A connection carries one
- * request per replicated write, so a worker opens up to about 220 while commits queue. It stays within 48 if a
- * connection limit of the broker is below 2,200 or unreadable.
+ * request per replicated write, so a worker opens up to 480 while commits queue, or as many as its
+ * {@code DescriptorBudget} has for each broker. It stays within 48 if a connection limit of the broker is below 4,800 or
+ * unreadable.
  */
 package io.sitemirror.worker.kafka;
