@@ -109,8 +109,11 @@ final class CopyHistories {
         }
         long segmentId = recorder.getHistoryId();
         Divergence divergence = Divergence.findInHistory(event.history(), segmentId, position);
-        // An end whose ID the chain lacks belongs to it only if the origin accepts the last record.
         long endId = event.history().identifyPosition(segmentId, position).historyId();
+        if (endId == HistoryEntry.NO_ID) {
+            divergence = findEarlierDivergence(event.history(), position, recorder);
+        }
+        // An end whose ID the chain lacks belongs to it only if the origin accepts the last record.
         if (divergence == null
                 && (event.followsBlock()
                         || hasOnlyStarted(position, recorder)
@@ -118,6 +121,24 @@ final class CopyHistories {
             recordHead(position, recorder);
         }
         return divergence;
+    }
+
+    /** The records of a new leader epoch can precede its ID. They are lost if the last ones with an ID are. */
+    private static @Nullable Divergence findEarlierDivergence(
+            OriginHistory history, OriginPosition position, PartitionRecorder recorder) {
+        HistoryEntry entry = history.findEntry(recorder.getHistoryId());
+        if (entry == null
+                || entry.leaderEpoch() >= position.leaderEpoch()
+                || !(recorder.getMap() instanceof OffsetMap map)
+                || map.segments().isEmpty()) {
+            return null;
+        }
+        OriginPosition identifiedEnd = map.findCopiedEpochEnd(
+                entry.leaderEpoch(),
+                map.segments().get(map.segments().size() - 1).copyOffset());
+        Divergence earlier =
+                identifiedEnd == null ? null : Divergence.findInHistory(history, entry.id(), identifiedEnd);
+        return earlier == null ? null : earlier.extendTo(position);
     }
 
     /** A copy that continues after adopted records has a start position, but no record that could belong to another chain. */

@@ -64,6 +64,11 @@ public record Divergence(
         return hasCommonId ? new Divergence(position, reported, null, retainedEnd) : new Divergence(position, reported);
     }
 
+    /** Returns this divergence for a copy that continues up to {@code end}, in leader epochs that the origin may have reused. */
+    public Divergence extendTo(OriginPosition end) {
+        return new Divergence(end, withoutEpoch().reported(), null, retainedEnd);
+    }
+
     /** Returns whether the report leaves {@code record} in the origin's log. An offset at its maximum ends no epoch. */
     boolean isBeforeReportedEnd(OriginHeader record) {
         return record.leaderEpoch() == reported.leaderEpoch()
