@@ -1,6 +1,6 @@
 # Appending a passed lost tail late
 
-Built in `9386cae3` to `6292d23a`, and undone before any release. The [bug](bugs/passed-gap-is-not-appended.md) is open.
+Built in `9386cae3` to `6292d23a`, and undone before any release. Copies now [wait where the loss is certain](silent-peer-wait.md); the rest of the [bug](bugs/passed-gap-is-not-appended.md) is open.
 
 ## Problem
 
@@ -10,7 +10,7 @@ A copy passes a gap of its origin while no site reaches the only holder of the l
 
 | Option | Cost | Verdict |
 |---|---|---|
-| Wait for the holder | Without evidence of a loss, every election with one replica and every recreation stops a partition at a healthy site for the whole outage of a third. It can lose further records to retention. | Rejected, not measured |
+| Wait for the holder | Without evidence of a loss, every election with one replica and every recreation stops a partition at a healthy site for the whole outage of a third. It can lose further records to retention. | Rejected at first, not measured |
 | Append the records when the audit finds them | They follow later ones. The partition rests for one round trip and their transfer. | Tried, except for compacted topics, where an old value would replace a new one |
 | The same, and return through the origin's divergence | Everything since the divergence crosses the link again. | Only after a takeover in the middle |
 

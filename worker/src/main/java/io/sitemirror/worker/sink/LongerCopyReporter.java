@@ -57,7 +57,7 @@ final class LongerCopyReporter {
                                         source.origin(), example.partition().topic()),
                                 example.partition().partition(),
                                 source.origin()),
-                "Wait until the records are copied from there, which needs the workers and brokers of site %s. If site %s will never return, move it to lost-sites. To continue without the records, remove the flow from %s to %s."
+                "Wait until the records are copied from there, which needs the workers and brokers of site %s. If site %s or that one will never return, move it to lost-sites. To continue without the records, remove the flow from %s to %s."
                         .formatted(source.peer(), source.origin(), source.origin(), source.peer())));
     }
 }

@@ -62,6 +62,7 @@ final class UpstreamSelector implements PeerSearch.Listener {
     private final PassedGapAudit audit;
     private final CurrentPeriods currentPeriods;
     private final PeerAnswers answers;
+    private final SilentPeerWait silentPeerWait;
     private @Nullable PeerSearch search;
 
     /** The gap that waits for {@link #search}, or null if that is not the reason for the search. */
@@ -73,6 +74,11 @@ final class UpstreamSelector implements PeerSearch.Listener {
     private @Nullable String awaitedHolder;
 
     private boolean holderWasConnected;
+
+    /** The peer without whose answer {@link #heldGap} is not passed, and whether the current search has failed to get it. */
+    private @Nullable String silentPeer;
+
+    private boolean searchLacksAnswer;
 
     /** Where the copy ended when the search started. */
     private @Nullable OriginPosition searchPosition;
@@ -143,6 +149,7 @@ final class UpstreamSelector implements PeerSearch.Listener {
                 context, queue, problems, settings, scopes, () -> createRequest(Verdict.NONE, null, null), guard);
         currentPeriods = new CurrentPeriods(context.peers(), queue.getOrigin());
         answers = new PeerAnswers(context.peers(), queue.getOrigin());
+        silentPeerWait = new SilentPeerWait(context, queue);
         nextRelayNanos = context.scheduler().getNanoTime();
         nextSearchNanos = nextRelayNanos;
         searchNanos = nextRelayNanos;
@@ -163,9 +170,12 @@ final class UpstreamSelector implements PeerSearch.Listener {
         return context.peers().isConnected(queue.getOrigin().site()) ? null : audit.getAdoptedRecordHolder();
     }
 
-    /** Returns a connected peer that may hold records which this copy lacks while the origin is disconnected, or null. */
+    /** Returns a peer that may hold records which this copy lacks, at a gap or while the origin is disconnected, or null. */
     @Nullable
     String findAwaitedPeer() {
+        if (heldGap != null && silentPeer != null) {
+            return silentPeer;
+        }
         CopySettings current = settings.get();
         // Such a copy starts wherever the origin resolves its start position.
         boolean awaitsStart = queue.getCopiedPosition() == null
@@ -215,6 +225,7 @@ final class UpstreamSelector implements PeerSearch.Listener {
 
     void runMaintenance(long nowNanos) {
         returnToConnectedOrigin();
+        silentPeer = heldGap == null ? null : silentPeer;
         currentPeriods.addSample(queue, nowNanos);
         boolean finishesTopic =
                 !settings.get().topic().exported() && !following && (search != null || queue.isSubscribedToPeer());
@@ -273,7 +284,8 @@ final class UpstreamSelector implements PeerSearch.Listener {
 
     /** The queued records are then not appended soon, so no answer to a peer may wait for them. */
     boolean waitsForDisconnectedPeer() {
-        return heldGap != null && longerCopySite != null && !context.peers().isConnected(longerCopySite);
+        String peer = longerCopySite != null ? longerCopySite : silentPeer;
+        return heldGap != null && peer != null && !context.peers().isConnected(peer);
     }
 
     private boolean isInquiryDue() {
@@ -405,6 +417,11 @@ final class UpstreamSelector implements PeerSearch.Listener {
         boolean current = Objects.equals(searchPosition, queue.getCopiedPosition())
                 && (heldGap != null || (queue.isEmpty() && queue.getUnresolvedDivergence() == null));
         Gap gap = heldGap;
+        if (gap != null && searchLacksAnswer && silentPeer != null) {
+            // The stream can lead past the gap.
+            reportUnansweredGap(gap, query.request().position(), silentPeer);
+        }
+        silentPeer = null;
         search = null;
         heldGap = null;
         if (!current) {
@@ -430,6 +447,11 @@ final class UpstreamSelector implements PeerSearch.Listener {
         if (!unreachable) {
             addAnswer(query);
         }
+        if (end == CopyListener.End.COMPLETE
+                && query.request().acceptsGap()
+                && query.request().origin().verdict() == Verdict.GONE) {
+            silentPeerWait.addConfirmedEnd(query.peer(), query.request().position());
+        }
         if (query.request().origin().verdict() == Verdict.GONE && !endAudited) {
             endAudited = true;
             audit.requestAudit();
@@ -438,12 +460,16 @@ final class UpstreamSelector implements PeerSearch.Listener {
             return;
         }
         OriginPosition position = query.request().position();
-        boolean formerTopic =
-                !position.topicId().equals(settings.get().topic().origin().topicId());
-        if (formerTopic && heldGap != null && (unreachable || end == CopyListener.End.UNSERVED_RECORDS)) {
-            problems.reportUnfinishedTopic(position, query.peer(), !unreachable);
-        } else if (heldGap != null && unreachable) {
-            reportUnansweredGap(heldGap, query.peer());
+        if (heldGap != null && unreachable) {
+            OffsetMap map = CopyRequests.getMap(scopes.get().recorder());
+            if (silentPeerWait.isRequired(heldGap, query.peer(), settings.get(), map)) {
+                silentPeer = query.peer();
+                searchLacksAnswer = true;
+            } else {
+                reportUnansweredGap(heldGap, position, query.peer());
+            }
+        } else if (heldGap != null && end == CopyListener.End.UNSERVED_RECORDS && isFormerTopic(position)) {
+            problems.reportUnfinishedTopic(position, query.peer(), true);
         } else if (heldGap == null
                 && end == CopyListener.End.UNSERVED_RECORDS
                 && !checksTail
@@ -464,7 +490,11 @@ final class UpstreamSelector implements PeerSearch.Listener {
     }
 
     /** Deleted offsets have an incident of their own, and nothing precedes a log's first leader epoch. */
-    private void reportUnansweredGap(Gap gap, String peer) {
+    private void reportUnansweredGap(Gap gap, OriginPosition requestPosition, String peer) {
+        if (isFormerTopic(requestPosition)) {
+            problems.reportUnfinishedTopic(requestPosition, peer, false);
+            return;
+        }
         OriginPosition position = gap.position();
         OriginState.Successor successor = gap.successor();
         if (position != null && successor != null && isCleanElection(position, successor)) {
@@ -475,6 +505,10 @@ final class UpstreamSelector implements PeerSearch.Listener {
         } else if (position == null && !queue.getKnownHistory().lostEntries().isEmpty()) {
             problems.reportUnansweredGap(0, peer);
         }
+    }
+
+    private boolean isFormerTopic(OriginPosition position) {
+        return !position.topicId().equals(settings.get().topic().origin().topicId());
     }
 
     /** An equal epoch is that of a second question, after a first one without a record. */
@@ -492,10 +526,14 @@ final class UpstreamSelector implements PeerSearch.Listener {
 
     @Override
     public void onHolder(String peer) {
+        waitForPeer(peer);
+        longerCopySite = peer;
+    }
+
+    private void waitForPeer(String peer) {
         search = null;
         awaitedHolder = peer;
         holderWasConnected = context.peers().isConnected(peer);
-        longerCopySite = peer;
     }
 
     @Override
@@ -630,6 +668,7 @@ final class UpstreamSelector implements PeerSearch.Listener {
         relayed = false;
         checksTail = false;
         skipsAwaitedPeer = false;
+        searchLacksAnswer = false;
 
         searchesInStall = false;
         hasSeveralPeers = peers.size() > 1;
@@ -639,6 +678,11 @@ final class UpstreamSelector implements PeerSearch.Listener {
     }
 
     private void finishSearch() {
+        if (heldGap != null && searchLacksAnswer && silentPeer != null) {
+            waitForPeer(silentPeer);
+            return;
+        }
+        silentPeer = null;
         queue.getHeldRecords().clearDeclinedRecords();
         completedPeer = null;
         if (heldGap != null) {

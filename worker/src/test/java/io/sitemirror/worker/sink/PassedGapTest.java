@@ -11,6 +11,7 @@ import io.sitemirror.worker.offsetsync.LocalPosition;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.sink.ThreeSiteFixture.Site;
 import io.sitemirror.worker.status.Incident;
+import io.sitemirror.worker.testing.TestConfigs;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
@@ -70,6 +71,128 @@ class PassedGapTest {
                         .hasSize(partition.getRecordCount()));
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "PARTLY_COPIED_TAIL, false",
+        "PARTLY_COPIED_TAIL, true",
+        "PARTLY_COPIED_TOPIC, false",
+        "PARTLY_COPIED_TOPIC, true"
+    })
+    void copyWaitsAtAProvenLossUntilItsUnreachablePeerReturns(Loss loss, boolean restartsWorkers) {
+        loseRecords(loss, 2);
+        sites.heal(sites.north, sites.harbor);
+        sites.advanceMillis(20_000);
+        if (restartsWorkers) {
+            sites.harbor.restartWorkers();
+            sites.advanceMillis(20_000);
+        }
+        for (int stepIndex = 0; stepIndex < 100; stepIndex++) {
+            sites.advanceMillis(250);
+            assertThat(sites.harbor.getProblemKinds()).contains(LongerCopyReporter.LONGER_COPY_AT_PEER);
+        }
+        assertThat(partition.getCopiedNumbers(sites.harbor)).hasSize(loss.copiedCount);
+
+        sites.network.healAll();
+        sites.advanceMillis(40_000);
+
+        assertHarborHasAllRecords();
+    }
+
+    @Test
+    void copyWaitsBeforeALeaderEpochThatTheOriginHasLost() {
+        appendRecords(3);
+        sites.advanceMillis(5_000);
+        sites.isolate(sites.harbor);
+        sites.advanceMillis(4_000);
+        partition.getOriginLog().electLeader();
+        appendRecords(5);
+        sites.advanceMillis(15_000);
+        sites.isolate(sites.east);
+        partition.loseTail(3, false);
+        appendRecords(2);
+        sites.heal(sites.north, sites.harbor);
+        sites.advanceMillis(30_000);
+        sites.network.healAll();
+        sites.advanceMillis(40_000);
+
+        assertHarborHasAllRecords();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"retention", "flow"})
+    void waitForAnUnreachablePeerEndsWithAnIncidentOrADecision(String end) {
+        loseRecords(Loss.PARTLY_COPIED_TOPIC, 2);
+        sites.harbor.setOriginConfig("retention.ms", end.equals("retention") ? "240000" : "-1");
+        sites.heal(sites.north, sites.harbor);
+        sites.advanceMillis(60_000);
+        sites.harbor.restartWorkers();
+        sites.advanceMillis(20_000);
+        assertThat(partition.getCopiedNumbers(sites.harbor)).hasSize(3);
+
+        if (end.equals("flow")) {
+            sites.harbor.config.set(TestConfigs.createThreeSites("flows: [{from: north, to: harbor}]"));
+        }
+        sites.advanceMillis(30_000);
+
+        assertThat(partition.getCopiedNumbers(sites.harbor)).containsExactly(0, 1, 2, 12, 13);
+        assertThat(sites.harbor.getProblemKinds())
+                .filteredOn(kind -> kind.contains("peer") || Incident.PASSED_RECORDS_KINDS.contains(kind))
+                .isEqualTo(end.equals("flow") ? List.of() : List.of(Incident.FORMER_TOPIC_UNFINISHED));
+    }
+
+    /** One site's outage must not stop another's copy, also after the takeovers that forget when it began. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void copyThatHasBeenCurrentSinceItsPeerWentDarkDoesNotWait(boolean recreates) {
+        sites.isolate(sites.east);
+        appendRecords(8);
+        sites.advanceMillis(10_000);
+        sites.north.restartWorkers();
+        sites.harbor.restartWorkers();
+        sites.advanceMillis(30_000);
+        if (recreates) {
+            recreateOrigin();
+        } else {
+            partition.loseTail(5, false);
+        }
+        appendRecords(2);
+        sites.advanceMillis(15_000);
+
+        assertThat(partition.getCopiedNumbers(sites.harbor)).hasSize(10);
+    }
+
+    @Test
+    void copyDoesNotWaitForAPeerThatHasConfirmedTheEndOfADeletedTopic() {
+        appendRecords(3);
+        sites.advanceMillis(5_000);
+        sites.deleteOriginTopic();
+        List.of(sites.east, sites.harbor).forEach(Site::receiveTopicList);
+        sites.advanceMillis(30_000);
+        sites.isolate(sites.east);
+        sites.advanceMillis(30_000);
+        recreateOrigin();
+        appendRecords(2);
+        sites.advanceMillis(15_000);
+
+        assertThat(partition.getCopiedNumbers(sites.harbor)).hasSize(5);
+    }
+
+    private void assertHarborHasAllRecords() {
+        partition.checkCopy(sites.harbor, false);
+        assertThat(partition.getCopiedNumbers(sites.harbor))
+                .hasSize(partition.getRecordCount())
+                .isSorted();
+        assertThat(sites.harbor.getProblemKinds())
+                .doesNotContainAnyElementsOf(Incident.PASSED_RECORDS_KINDS)
+                .doesNotContain(LongerCopyReporter.LONGER_COPY_AT_PEER);
+    }
+
+    private void recreateOrigin() {
+        sites.createOriginTopic();
+        partition.startNewTopic();
+        List.of(sites.east, sites.harbor).forEach(Site::receiveTopicList);
+    }
+
     /** The history IDs are newer than the backup, so the ID of the lost records 10 to 19 also names their replacement. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -113,6 +236,7 @@ class PassedGapTest {
         partition.appendRecords(5);
         sites.advanceMillis(3_000);
         sites.isolate(sites.east);
+        sites.harbor.limitOriginSize();
         sites.north.restartWorker(0, () -> partition.restoreOnlyLog(10, 1));
         sites.north.assignShards(0);
         partition.appendRecords(30);
@@ -167,6 +291,16 @@ class PassedGapTest {
     }
 
     private void passRecords(Loss loss, int replacementCount) {
+        loseRecords(loss, replacementCount);
+        sites.harbor.limitOriginSize();
+        sites.heal(sites.north, sites.harbor);
+        sites.advanceMillis(20_000);
+        assertThat(partition.getCopiedNumbers(sites.harbor))
+                .endsWith(LOST_END + replacementCount - 1)
+                .doesNotContain(LOST_END - 1);
+    }
+
+    private void loseRecords(Loss loss, int replacementCount) {
         appendRecords(loss.copiedCount);
         sites.advanceMillis(loss.copiedCount == 0 ? 0 : 5_000);
         sites.isolate(sites.harbor);
@@ -177,16 +311,9 @@ class PassedGapTest {
         if (loss == Loss.TAIL_AFTER_THE_COPY || loss == Loss.PARTLY_COPIED_TAIL) {
             partition.loseTail(5, false);
         } else {
-            sites.createOriginTopic();
-            partition.startNewTopic();
-            List.of(sites.east, sites.harbor).forEach(Site::receiveTopicList);
+            recreateOrigin();
         }
         appendRecords(replacementCount);
-        sites.heal(sites.north, sites.harbor);
-        sites.advanceMillis(20_000);
-        assertThat(partition.getCopiedNumbers(sites.harbor))
-                .endsWith(LOST_END + replacementCount - 1)
-                .doesNotContain(LOST_END - 1);
     }
 
     private void appendRecords(int count) {

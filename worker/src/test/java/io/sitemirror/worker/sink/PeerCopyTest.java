@@ -211,6 +211,7 @@ class PeerCopyTest {
     @ValueSource(booleans = {false, true})
     void getsNoTailTwiceThatReturnsToTheOrigin(boolean followsPeer) {
         SimulatedLog origin = partition.getOriginLog();
+        sites.east.limitOriginSize();
         sites.isolate(sites.east);
         origin.electLeader();
         partition.appendRecords(3);
@@ -535,6 +536,7 @@ class PeerCopyTest {
         assertThat(sites.harbor.getProblemKinds()).contains(LongerCopyReporter.LONGER_COPY_AT_PEER);
 
         if (workersFail) {
+            sites.harbor.limitOriginSize();
             sites.isolate(sites.east);
             sites.advanceMillis(20_000);
             assertThat(partition.getCopiedNumbers(sites.harbor))
@@ -655,6 +657,7 @@ class PeerCopyTest {
         partition.startNewTopic();
         partition.appendRecords(1);
         sites.harbor.receiveTopicList();
+        sites.harbor.limitOriginSize();
         sites.heal(sites.north, sites.harbor);
         sites.advanceMillis(20_000);
         assertThat(sites.harbor.getProblemKinds()).contains(PartitionProblems.FORMER_TOPIC_UNFINISHED);
@@ -1036,6 +1039,7 @@ class PeerCopyTest {
         partition.startNewTopic();
         partition.appendRecords(1);
         sites.harbor.receiveTopicList();
+        sites.harbor.limitOriginSize();
         sites.isolate(sites.east);
         sites.heal(sites.north, sites.harbor);
         sites.advanceMillis(10_000);

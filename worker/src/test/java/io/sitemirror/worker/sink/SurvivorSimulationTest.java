@@ -1,6 +1,5 @@
 package io.sitemirror.worker.sink;
 
-import static io.sitemirror.testing.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -33,13 +32,11 @@ class SurvivorSimulationTest {
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {339, 424, 889})
+    @ValueSource(longs = {339, 424, 743, 889})
     void survivorsReportEveryMissAfterUnansweredGaps(long seed) {
-        expectFailure("passed-gap-is-not-appended", "incidents of partition", () -> {
-            try (SurvivorSimulation simulation = new SurvivorSimulation(new Random(new Random(seed).nextLong()))) {
-                simulation.runUnansweredGaps();
-            }
-        });
+        try (SurvivorSimulation simulation = new SurvivorSimulation(new Random(new Random(seed).nextLong()))) {
+            assertThatCode(simulation::runUnansweredGaps).doesNotThrowAnyException();
+        }
     }
 
     /** In this seed, a passed lost tail returns to the origin. */

@@ -222,6 +222,11 @@ final class ThreeSiteFixture implements AutoCloseable {
             setCopy(copy.origin(), copy.exported());
         }
 
+        /** Such a copy passes each gap at which its peer is unreachable, until the next topic list. */
+        void limitOriginSize() {
+            setOriginConfig("retention.bytes", "1000000000000");
+        }
+
         void setTombstoneRetention(Duration retention) {
             setOriginConfig("delete.retention.ms", Long.toString(retention.toMillis()));
         }

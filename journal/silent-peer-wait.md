@@ -1,0 +1,40 @@
+# Waiting at a gap for a peer that no site reaches
+
+## Problem
+
+A copy passed a lost tail or a former topic while the only holder of those records was unreachable, and never got them. [Appending them later](late-copies.md) was built and undone. This is the other design.
+
+## Options
+
+| Wait at | Verdict |
+|---|---|
+| Every unanswered gap | Rejected. Each election of a partition with one replica, and each two elections without a record between them, would stop a healthy site's copy for the outage of a third. |
+| Every certain loss, unless the copy was current when the peer went dark | Rejected. A takeover at either site forgets that evidence, so one dark site, one restart and a recreation would stop a partition. |
+| **A certain loss, unless the copy has been current since the peer disconnected** | Chosen (`SilentPeerWait`). A new owner gets that evidence again, so the wait needs a lagging copy, a dark peer and a loss at once. |
+| The same without a limit | Rejected. The origin's retention would turn a possible loss into a certain one. |
+
+A loss is certain after a recreation, if the origin reports that it lacks the copy's position, or if its history has a lost leader epoch that starts in the gap.
+The limit is half of `retention.ms` and `delete.retention.ms`, and a day. It counts from when the copy was last current, or from its last record's timestamp, so a takeover does not extend it.
+An origin with `retention.bytes` gets no wait, because no time is known for which it retains a record. At the limit, the copy passes the gap and reports it as before.
+
+## Numbers
+
+Seeds 0 to 1,499 of `SurvivorSimulation.runUnansweredGaps`, in which each of two episodes has a loss and an unreachable peer:
+
+| Code | Seeds that end with `records_only_at_peer` | Failed seeds |
+|---|---|---|
+| Without the wait | 1,021 | 339, 424, 889, all without a report |
+| With it | 490 | 339 without a report; 743 and 913 with one |
+
+## Cost
+
+The partition is not copied while it waits, so its lag is the peer's outage, up to the limit. If the origin is then lost too, the site lacks all records since the gap instead of those in it.
+The wait asks the origin once in 5 s per partition. No format changes. It was not measured at scale.
+
+## What still passes
+
+| Gap | Why |
+|---|---|
+| The origin lost records after the copy's end, within one leader epoch | It looks like any election. |
+| The copy has no record yet | Nothing bounds the age of the origin's records. |
+| Deleted offsets | The origin's retention is already removing records. |
