@@ -109,7 +109,14 @@ public final class CheckpointService implements AutoCloseable {
                     new BrokerGroupWriter(commitLoop),
                     translatorFactory.apply(eventLoop, logs),
                     problems);
-            PositionMirror mirror = new PositionMirror(site, context, transport, membership, config, catalog);
+            PositionMirror mirror = new PositionMirror(
+                    site,
+                    context,
+                    transport,
+                    membership,
+                    config,
+                    catalog,
+                    Runtime.getRuntime().maxMemory());
             mirror.refillGate.setReleaseListener(onRefillReleased);
             mirror.server.setSourceInspector((target, response, listPositions) -> new ForeignRecordInspector(
                             eventLoop, logs, context.offsets()::findStoredMap, problems, catalog.get(), target)

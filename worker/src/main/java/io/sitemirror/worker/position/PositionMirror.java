@@ -89,8 +89,7 @@ final class PositionMirror {
     private final Membership membership;
     private final ObservableValue<MirrorConfig> config;
     private final ObservableValue<TopicCatalog> catalog;
-    private final ShardEngine.Factory engines =
-            new ShardEngine.Factory(Runtime.getRuntime().maxMemory());
+    private final ShardEngine.Factory engines;
     private final ShardSupervisor supervisor;
     final PositionsServer server;
     private final CopyEndClient copyEndClient;
@@ -109,7 +108,9 @@ final class PositionMirror {
             Transport transport,
             Membership membership,
             ObservableValue<MirrorConfig> config,
-            ObservableValue<TopicCatalog> catalog) {
+            ObservableValue<TopicCatalog> catalog,
+            long heapBytes) {
+        engines = new ShardEngine.Factory(heapBytes);
         this.site = site;
         this.transport = new RelayTransport(site, transport, context.scheduler(), membership);
         this.membership = membership;
@@ -241,6 +242,7 @@ final class PositionMirror {
         List<PositionShard> shards = getRunningShards();
         List<PositionShard> assignedShards = supervisor.getShards();
         sources.forEach((name, source) -> source.importer.setEndpoints(getOwners(name), assignedShards));
+        engines.setConnectionBytes(sumConnectionBytes());
         updateRelayRequests();
         for (PositionShard shard : shards) {
             Map<String, Long> receivedNanos = new HashMap<>();
@@ -278,6 +280,13 @@ final class PositionMirror {
         sources.forEach((name, source) ->
                 source.delayLogger.checkImport(name, assignedShards, source.importer.getContactNanos(), statusNanos));
         exportDelayLogger.checkExport(getRunningShards(), statusNanos);
+    }
+
+    private long sumConnectionBytes() {
+        return sources.values().stream()
+                        .mapToLong(source -> source.importer.getDecoderBytes())
+                        .sum()
+                + exports.stream().mapToLong(ExportSession::getEncoderBytes).sum();
     }
 
     private void updateRelayRequests() {

@@ -18,6 +18,7 @@ import io.sitemirror.worker.position.session.WriteDelay;
 import io.sitemirror.worker.position.shell.MirrorScope;
 import io.sitemirror.worker.position.shell.ShardEngine;
 import io.sitemirror.worker.position.store.ClampedStore;
+import io.sitemirror.worker.position.store.HeapLimitException;
 import io.sitemirror.worker.position.store.StateStore;
 import io.sitemirror.worker.proto.StoredShardProgress;
 import io.sitemirror.worker.runtime.Scheduler;
@@ -147,6 +148,23 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
         return restartDetected && store.getDurableProgress().getRestartTimeMs() != progress.getRestartTimeMs();
     }
 
+    /** Returns whether the heap budget has been charged for the stored state. */
+    boolean isRestored() {
+        return !session.isClosed() && (!(phase instanceof Loading loading) || loading.stateLoaded());
+    }
+
+    /** Returns whether the shard waits for {@link #startReplay}, because it will read refused records again. */
+    boolean isReplayDeferred() {
+        return !session.isClosed()
+                && phase instanceof Loading loading
+                && loading.stateLoaded()
+                && loading.claimFetched();
+    }
+
+    void startReplay() {
+        phase = new Replaying(new ShardReader(session, claim, engine, progress, this));
+    }
+
     /** Returns whether the last transaction left commits unsent. */
     boolean isOverloaded() {
         return phase instanceof Running running && running.committer().isOverloaded();
@@ -238,6 +256,7 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
     static void runTicks(Scheduler scheduler, List<PositionShard> shards, Duration refreshInterval, boolean saturated) {
         List<Tick> ticks = new ArrayList<>();
         for (PositionShard shard : shards) {
+            shard.checkHeap();
             if (shard.session.isClosed()) {
                 continue;
             }
@@ -293,6 +312,18 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
         if (phase instanceof Running running) {
             running.committer().advanceTransaction();
         }
+        checkHeap();
+    }
+
+    /** Ends the session if the shard has outgrown the heap. */
+    private void checkHeap() {
+        try {
+            if (!session.isClosed()) {
+                engine.checkGrowth(store.getLoadingBytes(), clampedStore.getSizeBytes());
+            }
+        } catch (HeapLimitException e) {
+            session.fail(e);
+        }
     }
 
     private void onUnclampedValuesStored() {
@@ -325,9 +356,10 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
     }
 
     private void continueLoading(Loading loading) {
-        phase = loading.stateLoaded() && loading.claimFetched()
-                ? new Replaying(new ShardReader(session, claim, engine, progress, this))
-                : loading;
+        phase = loading;
+        if (isReplayDeferred() && !progress.getRecordsRefused()) {
+            startReplay();
+        }
     }
 
     private StoredShardProgress advanceProgress(ShardReader reader) {
@@ -335,6 +367,7 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
                 .setReadOffset(reader.getReadPosition().offset())
                 .setReadLeaderEpoch(reader.getReadPosition().leaderEpoch())
                 .setResumeOffset(reader.getResumeOffset())
+                .setRecordsRefused(reader.hasRefusedRecords())
                 .setTimeMs(scheduler.getCurrentTimeMillis())
                 .setClampedLeaderEpoch(clampedStore.getLeaderEpoch())
                 .setCheckpointsReturned(progress.getCheckpointsReturned() || hasImportedAllSites())

@@ -9,6 +9,7 @@ import io.sitemirror.worker.position.session.ShardSession;
 import io.sitemirror.worker.position.session.WriteDelay;
 import io.sitemirror.worker.position.shell.MirrorScope;
 import io.sitemirror.worker.position.shell.ShardEngine;
+import io.sitemirror.worker.position.store.HeapLimitException;
 import io.sitemirror.worker.runtime.Backoff;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,6 +31,12 @@ import org.slf4j.LoggerFactory;
 final class ShardSupervisor {
     private static final Logger LOG = LoggerFactory.getLogger(ShardSupervisor.class);
     private static final Duration MAX_BACKOFF = Duration.ofMillis(1_600);
+
+    /** A shard that has exceeded the heap is read again after this time even without room, because it may have shrunk. */
+    private static final Duration MAX_HEAP_WAIT = Duration.ofMinutes(5);
+
+    /** Bounds how long a shard that cannot start keeps the others from using free heap. */
+    private static final long LOAD_TIMEOUT_NANOS = Duration.ofSeconds(30).toNanos();
 
     /** A broker's failover takes up to 10 s with Kafka's defaults. */
     private static final long PROBLEM_DELAY_NANOS = Duration.ofSeconds(12).toNanos();
@@ -198,7 +205,17 @@ final class ShardSupervisor {
         private final ShardId id;
         private final ShardProblem problem;
         private final Backoff backoff = new Backoff(Duration.ofMillis(50), MAX_BACKOFF);
+        private final Backoff heapBackoff = new Backoff(Duration.ofMillis(500), MAX_HEAP_WAIT);
         private PositionShard shard;
+
+        /** Null unless the shard waits for heap, since {@link #heapFailureNanos}. */
+        private @Nullable HeapLimitException heapFailure;
+
+        private long heapFailureNanos;
+
+        /** When the shard was last running, assigned or given free heap. */
+        private long loadStartNanos;
+
         private int failureCount;
         private long notRunningNanos;
         private long continuityDeadlineNanos = Long.MIN_VALUE;
@@ -207,6 +224,7 @@ final class ShardSupervisor {
             this.id = id;
             problem = new ShardProblem(context, id);
             long nowNanos = context.scheduler().getNanoTime();
+            loadStartNanos = nowNanos;
             if (nowNanos - firstAssignmentNanos > STABLE_RUN_NANOS) {
                 // A worker that takes over from another has not been dark.
                 continuityDeadlineNanos = nowNanos + CONTINUITY_TIMEOUT_NANOS;
@@ -216,6 +234,16 @@ final class ShardSupervisor {
 
         void finishTick() {
             long nowNanos = context.scheduler().getNanoTime();
+            loadStartNanos = shard.isRunning() ? nowNanos : loadStartNanos;
+            // Stored groups get the heap before refused ones, and all waiting shards see the same room.
+            if (shard.isReplayDeferred()
+                    && tasks.values().stream()
+                            .noneMatch(task -> task.isLoading(nowNanos) && !task.shard.isRestored())) {
+                shard.startReplay();
+            } else if (isReadmissionDue(nowNanos)
+                    && tasks.values().stream().noneMatch(task -> task.isLoading(nowNanos))) {
+                readmitShard(nowNanos);
+            }
             if (failureCount < FAILURE_COUNT_FOR_PROBLEM) {
                 WriteDelay delay = shard.getLongestDelay();
                 if (nowNanos - delay.startNanos() > PROBLEM_DELAY_NANOS) {
@@ -237,6 +265,9 @@ final class ShardSupervisor {
                 failureCount = 0;
                 backoff.reset();
             }
+            if (nowNanos - notRunningNanos > MAX_HEAP_WAIT.toNanos()) {
+                heapBackoff.reset();
+            }
         }
 
         boolean isImportPending() {
@@ -247,15 +278,56 @@ final class ShardSupervisor {
                                             !site.equals(scope.site()) && shard.getTranslatedNanos(site) == null));
         }
 
-        private void startShard() {
+        private boolean isLoading(long nowNanos) {
+            return heapFailure == null && !shard.isRunning() && nowNanos - loadStartNanos < LOAD_TIMEOUT_NANOS;
+        }
+
+        private boolean isReadmissionDue(long nowNanos) {
+            if (heapFailure == null) {
+                return shard.isRunning() && shard.engine.hasRegainedRoom();
+            }
+            long waitNanos = nowNanos - heapFailureNanos;
+            return waitNanos > MAX_HEAP_WAIT.toNanos()
+                    || (waitNanos > heapBackoff.getDelay().toNanos()
+                            && engines.canRestore(heapFailure.getRequiredBytes()));
+        }
+
+        private void readmitShard(long nowNanos) {
+            if (heapFailure == null) {
+                LOG.info(
+                        "Reloading the positions of {}, which is below its size limit again", id.getOffsetsPartition());
+                shard.close();
+            } else {
+                heapBackoff.nextDelay();
+                heapFailure = null;
+            }
+            loadStartNanos = nowNanos;
+            confirmAndRestart();
+        }
+
+        private PositionShard createShard() {
             long ownerId = membership.getSelf().incarnation() + sessionCount++;
             ShardSession session = new ShardSession(context, id, ownerId, this::onFailure);
-            shard = new PositionShard(session, transactionScheduler, scope, engines, requestTick, onTranslated);
+            return new PositionShard(session, transactionScheduler, scope, engines, requestTick, onTranslated);
+        }
+
+        private void startShard() {
+            shard = createShard();
             shard.start(continuityDeadlineNanos, () -> siteReturnTimeMs);
         }
 
         private void onFailure(KafkaException failure) {
             shard.close();
+            if (failure instanceof HeapLimitException exceeded) {
+                heapFailure = exceeded;
+                heapFailureNanos = context.scheduler().getNanoTime();
+                failureCount = FAILURE_COUNT_FOR_PROBLEM;
+                problem.reportLoadFailure(failure);
+                // An empty shard replaces the ended one, which references its groups and records.
+                shard = createShard();
+                shard.close();
+                return;
+            }
             if (failure instanceof ProducerFencedException
                     && continuityDeadlineNanos != Long.MIN_VALUE
                     && !shard.isRestartUnstored()) {

@@ -58,7 +58,7 @@ abstract class AbstractSite {
                     coordinator.createWriter(process),
                     translator,
                     problems);
-            mirror = new PositionMirror(name, context, transport, membership, mesh.config, catalog);
+            mirror = new PositionMirror(name, context, transport, membership, mesh.config, catalog, heapBytes);
             mirror.start();
             mirror.enableShards();
         }
@@ -77,6 +77,9 @@ abstract class AbstractSite {
     final SimulatedGroupCoordinator coordinator;
     final ObservableValue<TopicCatalog> catalog = new ObservableValue<>(TopicCatalog.NOT_LOADED);
     final List<Worker> workers = new ArrayList<>();
+
+    /** The heap size of the workers that start from now on. */
+    long heapBytes = 2L << 30;
 
     private final AbstractMesh<?> mesh;
     final Duration clockSkew;

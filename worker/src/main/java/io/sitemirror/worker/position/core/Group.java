@@ -108,6 +108,15 @@ public class Group {
         return table.findUnclamped(index);
     }
 
+    public final int countCheckpoints(int index) {
+        return table.countCheckpoints(index);
+    }
+
+    /** Returns the length of the commit metadata in the position's checkpoints and unconverted commits. */
+    public final int sumMetadataLengths(int index) {
+        return table.sumMetadataLengths(index);
+    }
+
     public final Position readPosition(int index) {
         return table.readRow(index);
     }

@@ -406,6 +406,19 @@ final class PositionTable {
         return (String) Objects.requireNonNull(references[locateSlotReference(index, slot, SLOT_METADATA)]);
     }
 
+    int sumMetadataLengths(int index) {
+        int length = 0;
+        for (int slot = countCheckpoints(index) - 1; slot >= 0; slot--) {
+            length += getMetadata(index, slot).length();
+        }
+        Details details = getDetails(index);
+        return length + getMetadataLength(details.pendingCommit()) + getMetadataLength(details.earlierCommit());
+    }
+
+    private static int getMetadataLength(@Nullable PendingCommit commit) {
+        return commit == null ? 0 : commit.metadata().length();
+    }
+
     long getOriginOffset(int index, int slot) {
         return values[locateSlotValue(index, slot, SLOT_OFFSET)];
     }

@@ -38,6 +38,10 @@ public final class ExportSession implements ConnectionHandler, ExportTarget {
     private static final long RELAY_DELAY_NANOS = Duration.ofSeconds(3).toNanos();
 
     private static final int MIN_TABLE_SIZE_FOR_RESET = 100_000;
+
+    /** Smaller tables outlast a shard's removal, because new ones repeat the details of all other positions. */
+    private static final long MAX_RETAINED_TABLE_BYTES = 16 << 20;
+
     private static final int MAX_SHARD_COUNT = 1 << 16;
 
     private final Map<ExchangeShard, ShardExport> exports = new LinkedHashMap<>();
@@ -91,6 +95,13 @@ public final class ExportSession implements ConnectionHandler, ExportTarget {
     @Override
     public void onClose(Throwable cause) {
         closed = true;
+        // The shards reference this session for another minute.
+        encoder = new CheckpointEncoder();
+    }
+
+    /** Returns the heap use of the encoder's tables. */
+    public long getEncoderBytes() {
+        return encoder.getSizeBytes();
     }
 
     public boolean isClosed() {
@@ -158,7 +169,9 @@ public final class ExportSession implements ConnectionHandler, ExportTarget {
     }
 
     private boolean isUpdateDue() {
-        exports.keySet().removeIf(shard -> !shard.isRunning());
+        if (exports.keySet().removeIf(shard -> !shard.isRunning())) {
+            releaseLargeTables();
+        }
         boolean idle = exports.values().stream().allMatch(ShardExport::isEmpty);
         return pollPending
                 && connection.isWritable()
@@ -204,12 +217,16 @@ public final class ExportSession implements ConnectionHandler, ExportTarget {
         if (shards.getTargetShardCount() == targetShardCount) {
             addedTargets.andNot(targetShards);
         }
+        BitSet removedTargets = (BitSet) targetShards.clone();
         acceptsFacts = shards.getAcceptsFacts();
         returnRequested = shards.getReturnRequested();
         targetShardCount = shards.getTargetShardCount();
         targetShards = BitSet.valueOf(shards.getTargetShards().toByteArray());
         sourceShards = BitSet.valueOf(shards.getSourceShards().toByteArray());
-        exports.keySet().removeIf(shard -> !sourceShards.get(shard.getId().index()));
+        removedTargets.andNot(targetShards);
+        if (exports.keySet().removeIf(shard -> !sourceShards.get(shard.getId().index())) || !removedTargets.isEmpty()) {
+            releaseLargeTables();
+        }
         exports.values().forEach(export -> export.queueSnapshot(group -> isTargeted(group, addedTargets)));
     }
 
@@ -226,6 +243,13 @@ public final class ExportSession implements ConnectionHandler, ExportTarget {
         exports.remove(shard);
         exports.put(shard, export);
         return true;
+    }
+
+    /** The heap budgets of both workers count a removed shard's positions as free. */
+    private void releaseLargeTables() {
+        if (encoder.getSizeBytes() + encoder.getMetadataLength() > MAX_RETAINED_TABLE_BYTES) {
+            encoder = new CheckpointEncoder();
+        }
     }
 
     /** Starts new tables once most entries belong to deleted positions and past versions. */

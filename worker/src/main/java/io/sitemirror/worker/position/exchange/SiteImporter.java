@@ -113,6 +113,17 @@ public final class SiteImporter {
             subscribeTargets(retainedTargets);
         }
         subscribeTargets(newTargets);
+        // While the source is dark, nothing else would release the groups of an ended shard.
+        coverageBySourceShard.replaceAll((index, coverage) ->
+                new Coverage(retainTargets(coverage.targets()), coverage.completeNanos(), coverage.arrivalNanos()));
+        sessions.values().forEach(session -> session.polledTargets = retainTargets(session.polledTargets));
+    }
+
+    /** Returns the heap use of the decoders' tables. */
+    public long getDecoderBytes() {
+        return sessions.values().stream()
+                .mapToLong(session -> session.decoder.getSizeBytes())
+                .sum();
     }
 
     /** Returns the time before which all commits of the source have reached {@code shard}, or null if there is none. */
@@ -174,6 +185,12 @@ public final class SiteImporter {
                         && target.equals(coverage.targets().get(target.getId().index()))
                 ? coverage
                 : null;
+    }
+
+    private Map<Integer, ExchangeShard> retainTargets(Map<Integer, ExchangeShard> formerTargets) {
+        Map<Integer, ExchangeShard> retained = new HashMap<>(formerTargets);
+        retained.entrySet().retainAll(targets.entrySet());
+        return retained;
     }
 
     private void subscribeTargets(Map<Integer, ExchangeShard> newTargets) {

@@ -25,6 +25,9 @@ public interface OffsetsListener<P extends ShardPosition> {
     @Nullable
     P findOrCreatePosition(String group, TopicPartition partition);
 
+    /** Returns whether a limit has refused any of the records so far. */
+    boolean hasRefusedRecords();
+
     /** Returns whether no record at or after {@code recordOffset} has set the position, and makes that record its last. */
     boolean advanceRecordOffset(P position, long recordOffset);
 

@@ -33,6 +33,7 @@ final class OffsetsTail<P extends ShardPosition> {
     private final Scheduler clock;
     private final LongPredicate translatorIds;
     private final Predicate<GroupRecord> isControlRecord;
+    private long firstRefusedOffset = Long.MAX_VALUE;
 
     /**
      * Creates a tail.
@@ -82,6 +83,13 @@ final class OffsetsTail<P extends ShardPosition> {
                 listener.onReplayedEpochChange(content.group());
             }
         }
+        if (listener.hasRefusedRecords()) {
+            firstRefusedOffset = Math.min(firstRefusedOffset, batch.baseOffset());
+        }
+    }
+
+    boolean hasRefusedRecords() {
+        return listener.hasRefusedRecords();
     }
 
     /** Returns the positions in the open transaction of {@code producerId}. */
@@ -94,8 +102,7 @@ final class OffsetsTail<P extends ShardPosition> {
     long getResumeOffset(long readOffset) {
         return openTransactions.values().stream()
                 .mapToLong(OpenTransaction::firstOffset)
-                .min()
-                .orElse(readOffset);
+                .reduce(Math.min(readOffset, firstRefusedOffset), Math::min);
     }
 
     private static @Nullable GroupRecord decodeRecord(LogRecord record) {

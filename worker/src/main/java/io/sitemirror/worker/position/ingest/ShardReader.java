@@ -79,6 +79,11 @@ public final class ShardReader {
         return tail.getResumeOffset(readPosition.offset());
     }
 
+    /** Returns whether a limit has refused records, which a successor then reads again. */
+    public boolean hasRefusedRecords() {
+        return tail.hasRefusedRecords();
+    }
+
     /** Returns the latest time at which all local commits are known to have been read. */
     public long getCaughtUpNanos() {
         return cursor.getCaughtUpNanos();

@@ -82,7 +82,7 @@ final class CheckpointImporter {
         if (entry.legacy().converted()) {
             checkpoint = convertCheckpoint(group, row.partition(), entry, checkpoint, sender);
         }
-        TrackedPosition position = checkpoint == null ? null : table.findOrCreatePosition(row.group(), row.partition());
+        TrackedPosition position = checkpoint == null ? null : table.findOrCreatePosition(group, row.partition());
         if (checkpoint == null || position == null) {
             return;
         }

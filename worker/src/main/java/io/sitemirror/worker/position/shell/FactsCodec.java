@@ -149,7 +149,7 @@ final class FactsCodec {
         return selected;
     }
 
-    private static Set<String> internNames(List<String> names) {
+    static Set<String> internNames(List<String> names) {
         return names.stream().map(String::intern).collect(Collectors.toUnmodifiableSet());
     }
 }

@@ -7,6 +7,7 @@ import io.sitemirror.worker.position.core.Group;
 import io.sitemirror.worker.position.core.GroupEvent;
 import io.sitemirror.worker.position.core.OffsetPlanner;
 import io.sitemirror.worker.position.core.Position;
+import io.sitemirror.worker.position.query.GroupMatcher;
 import io.sitemirror.worker.proto.GroupSummary;
 import io.sitemirror.worker.proto.PositionsRequest;
 import io.sitemirror.worker.proto.PositionsResponse;
@@ -62,6 +63,9 @@ record GroupQueries(
                             .map(Group::getName)
                             .toList());
         }
+        if (request.hasGroupPattern() && table.hasRefusedGroups()) {
+            describeRefusedGroups(request, response);
+        }
         for (TrackedGroup group : groups) {
             if (!scope.includesGroup(group.getName()) || group.rehearsal || UnusedGroups.isDeletedEverywhere(group)) {
                 continue;
@@ -75,6 +79,7 @@ record GroupQueries(
             if ((group.getPositionCount() == 0 && !group.isShareGroup()) || !(local || isVisibleTo(group, peerSite))) {
                 if (request.getIncludeUndescribed()
                         && (group.getPositionCount() > 0
+                                || group.exceededSizeLimit != null
                                 || !group.readLocalFacts().memberTopics.isEmpty())) {
                     response.addGroupsBuilder().setSite(scope.site()).setGroup(group.getName());
                 }
@@ -84,12 +89,7 @@ record GroupQueries(
                 response.addGroups(describeGroup(group, query, declarations));
             } catch (RuntimeException e) {
                 LOG.error("Cannot describe group {} to site {}", group.getName(), peerSite, e);
-                // A command of an earlier release takes a pending lookup for no success either.
-                response.addGroupsBuilder()
-                        .setSite(scope.site())
-                        .setGroup(group.getName())
-                        .setFailed(true)
-                        .setLookupPending(true);
+                addFailure(group.getName(), response);
             }
         }
     }
@@ -128,6 +128,29 @@ record GroupQueries(
                 : group.listTracked().stream().map(position -> position.partition.topic());
         return names.map(scope.topics()::get)
                 .anyMatch(topic -> topic != null && topic.targets().contains(target));
+    }
+
+    /** The shard does not know the names that it has refused, so it confirms neither that a group is new nor a pattern's matches. */
+    private void describeRefusedGroups(PositionsRequest request, PositionsResponse.Builder response) {
+        Set<String> names = GroupMatcher.listNamedGroups(request.getGroupPattern());
+        if (names.isEmpty()) {
+            addFailure(request.getGroupPattern(), response);
+        } else if (request.getIncludeUndescribed()) {
+            names.stream()
+                    .filter(name -> context.session().getShard().containsGroup(name) && !table.groups.containsKey(name))
+                    .forEach(name -> response.addGroupsBuilder()
+                            .setSite(table.getScope().site())
+                            .setGroup(name));
+        }
+    }
+
+    private void addFailure(String name, PositionsResponse.Builder response) {
+        // A command of an earlier release takes a pending lookup for no success either.
+        response.addGroupsBuilder()
+                .setSite(table.getScope().site())
+                .setGroup(name)
+                .setFailed(true)
+                .setLookupPending(true);
     }
 
     private GroupSummary describeGroup(TrackedGroup group, ShardEngine.GroupQuery query, Declarations declarations) {

@@ -8,6 +8,7 @@ import io.sitemirror.worker.position.core.GroupEvent;
 import io.sitemirror.worker.position.core.GroupListener;
 import io.sitemirror.worker.position.core.GroupMachine;
 import io.sitemirror.worker.position.core.GroupSettings;
+import io.sitemirror.worker.position.shell.ShardLimits.Limit;
 import io.sitemirror.worker.position.shell.TrackedQueue.Purpose;
 import io.sitemirror.worker.runtime.Scheduler;
 import java.time.Duration;
@@ -25,15 +26,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The groups of one shard. It applies events to them, and queues the work that those cause. */
 final class GroupTable implements GroupListener {
-    private static final int MAX_GROUP_COUNT = 50_000;
-    private static final int MAX_POSITION_COUNT = 500_000;
-
-    private static final String HEAP_LIMIT_CAUSE =
-            "the worker's groups fill its heap. More workers or a larger heap raise that limit.";
-
-    /** A group gets this many positions even if other groups have exhausted the shard's limit. */
-    private static final int GUARANTEED_POSITION_COUNT = 100;
-
     /** Names one part of a group's subscription. */
     record SubscriptionKey(TrackedGroup group, String key) {}
 
@@ -57,7 +49,7 @@ final class GroupTable implements GroupListener {
     final ClampedAdvances clampedAdvances;
     final KnownTopics knownTopics;
     final Scheduler clock;
-    final HeapBudget heap;
+    final ShardLimits limits;
 
     private final Map<TopicPartition, List<TrackedPosition>> positionsByPartition = PartitionMaps.createMap();
     private final Map<GroupSettings, GroupSettings> sharedSettings = new HashMap<>();
@@ -66,7 +58,7 @@ final class GroupTable implements GroupListener {
     private final Consumer<TrackedPosition> onRemoved;
     private MirrorScope scope;
     private long offsetRetentionMs = GroupSettings.DEFAULT_OFFSET_RETENTION_MS;
-    private int positionCount;
+    private boolean groupsRefused;
 
     /** The last group that was admitted beyond a limit, in order to report it. */
     private @Nullable TrackedGroup reportedGroup;
@@ -83,7 +75,7 @@ final class GroupTable implements GroupListener {
         this.scope = scope;
         this.clock = clock;
         this.waiters = waiters;
-        this.heap = heap;
+        limits = new ShardLimits(heap);
         this.onRemoved = onRemoved;
         clampedAdvances = new ClampedAdvances(positionsToPlan::addAll, clock);
         knownTopics = new KnownTopics(this::getScope, clock::getCurrentTimeMillis);
@@ -108,7 +100,7 @@ final class GroupTable implements GroupListener {
     }
 
     int getPositionCount() {
-        return positionCount;
+        return limits.getPositionCount();
     }
 
     Set<TopicPartition> getPartitions() {
@@ -172,9 +164,10 @@ final class GroupTable implements GroupListener {
 
     TrackedGroup getOrCreateGroup(String name) {
         return groups.computeIfAbsent(name, unused -> {
-            heap.addUsage(1, 0);
+            limits.addCounts(1, 0);
             TrackedGroup group = new TrackedGroup(this, name, createSettings(name, false), clock);
             group.writesOutput = writesOutput(name);
+            chargeNames(group);
             return group;
         });
     }
@@ -183,29 +176,35 @@ final class GroupTable implements GroupListener {
     @Nullable
     TrackedGroup findOrCreateGroup(String name) {
         TrackedGroup group = groups.get(name);
-        if (group != null || (groups.size() < MAX_GROUP_COUNT && !heap.isExhausted(0))) {
+        Limit limit = group == null ? limits.findGroupLimit() : null;
+        if (limit == null) {
             return group == null ? getOrCreateGroup(name) : group;
         }
+        limits.recordRefusal(limit);
         if ((reportedGroup == null || reportedGroup.exceededSizeLimit == null) && scope.includesGroup(name)) {
+            groupsRefused = true;
             reportedGroup = getOrCreateGroup(name);
-            reportSizeLimit(
-                    reportedGroup,
-                    "This and further new groups are not mirrored, because "
-                            + (heap.isExhausted(0)
-                                    ? HEAP_LIMIT_CAUSE
-                                    : "one partition of __consumer_offsets is limited to " + MAX_GROUP_COUNT
-                                            + " groups."));
+            reportSizeLimit(reportedGroup, "This and further new groups are not mirrored, because " + limit.cause);
         }
         return null;
     }
 
+    /** Returns whether a limit has refused a group that should be mirrored. */
+    boolean hasRefusedGroups() {
+        return groupsRefused;
+    }
+
     /** Returns null for a new position that exceeds a limit. */
     @Nullable
-    TrackedPosition findOrCreatePosition(String groupName, TopicPartition partition) {
-        TrackedGroup group = findOrCreateGroup(groupName);
-        TrackedPosition position = group == null ? null : group.findTracked(partition);
-        if (group == null || position != null || !admitsPosition(group, 0)) {
+    TrackedPosition findOrCreatePosition(TrackedGroup group, TopicPartition partition) {
+        TrackedPosition position = group.findTracked(partition);
+        if (position != null) {
             return position;
+        }
+        Limit limit = checkPositionLimit(group, 0);
+        if (limit != null) {
+            limits.recordRefusal(limit);
+            return null;
         }
         applyEvent(group, new GroupEvent.PositionOpened(PartitionMaps.internPartition(partition)));
         return track(group, group.findIndex(partition));
@@ -213,24 +212,20 @@ final class GroupTable implements GroupListener {
 
     /** Returns whether {@code group} may get a position beyond {@code addedCount} new ones, and reports the limit if not. */
     boolean admitsPosition(TrackedGroup group, int addedCount) {
-        if (heap.isExhausted(addedCount)) {
-            reportSizeLimit(group, "Further positions of this group are not mirrored, because " + HEAP_LIMIT_CAUSE);
-            return false;
-        }
-        if (positionCount + addedCount < MAX_POSITION_COUNT
-                || group.getPositionCount() + addedCount < GUARANTEED_POSITION_COUNT) {
-            return true;
-        }
-        reportSizeLimit(
-                group,
-                "Further positions of this group are not mirrored, because one partition of __consumer_offsets is limited to "
-                        + MAX_POSITION_COUNT + " positions.");
-        return false;
+        return checkPositionLimit(group, addedCount) == null;
     }
 
     void discardSubscriptions(TrackedGroup group) {
         group.subscriptions.keySet().forEach(key -> subscriptionsToStore.add(new SubscriptionKey(group, key)));
         group.subscriptions.clear();
+        chargeNames(group);
+    }
+
+    /** Updates the heap budget after a change of the group's subscriptions or facts. */
+    void chargeNames(TrackedGroup group) {
+        long bytes = group.estimateNameBytes();
+        limits.addBytes(bytes - group.chargedNameBytes);
+        group.chargedNameBytes = bytes;
     }
 
     void requestEvaluation(TrackedPosition position) {
@@ -269,9 +264,8 @@ final class GroupTable implements GroupListener {
     }
 
     void close() {
-        heap.addUsage(-groups.size(), -positionCount);
+        limits.close();
         groups.clear();
-        positionCount = 0;
         getPartitions().forEach(partition -> waiters.removeWaiters(this, partition));
     }
 
@@ -298,8 +292,7 @@ final class GroupTable implements GroupListener {
         if (position == null) {
             position = new TrackedPosition(group, index, PartitionMaps.internPartition(group.getPartition(index)));
             group.addTracked(position);
-            positionCount++;
-            heap.addUsage(0, 1);
+            limits.addCounts(0, 1);
             positionsByPartition
                     .computeIfAbsent(position.partition, unused -> new ArrayList<>(1))
                     .add(position);
@@ -310,12 +303,14 @@ final class GroupTable implements GroupListener {
     private void applyGroupChanges(TrackedGroup group, int changes) {
         if ((changes & STORE) != 0) {
             factsToStore.add(group);
+            chargeNames(group);
         }
         if ((changes & EXPORT) != 0) {
             positionsToExport.add(group.factsEntry);
         }
         if ((changes & REMOVED) != 0 && group.subscriptions.isEmpty() && groups.remove(group.getName(), group)) {
-            heap.addUsage(-1, 0);
+            limits.addCounts(-1, 0);
+            limits.addBytes(-group.chargedNameBytes);
             group.exceededSizeLimit = null;
             groupsToSeed.remove(group);
             factsToStore.add(group);
@@ -323,6 +318,9 @@ final class GroupTable implements GroupListener {
     }
 
     private void applyPositionChanges(TrackedPosition position, int changes) {
+        int extraBytes = (changes & REMOVED) == 0 ? position.estimateExtraBytes() : 0;
+        limits.addBytes(extraBytes - position.chargedBytes);
+        position.chargedBytes = extraBytes;
         if ((changes & STORE) != 0) {
             blocksToStore.add(position.group.assignBlock(position));
         }
@@ -352,8 +350,7 @@ final class GroupTable implements GroupListener {
         onRemoved.accept(position);
         position.removed = true;
         position.group.removeTracked(position);
-        positionCount--;
-        heap.addUsage(0, -1);
+        limits.addCounts(0, -1);
         positionsByPartition.computeIfPresent(position.partition, (partition, positions) -> {
             positions.remove(position);
             return positions.isEmpty() ? null : positions;
@@ -361,6 +358,16 @@ final class GroupTable implements GroupListener {
         if (!positionsByPartition.containsKey(position.partition)) {
             waiters.removeWaiters(this, position.partition);
         }
+    }
+
+    private @Nullable Limit checkPositionLimit(TrackedGroup group, int addedCount) {
+        // The group that reports the group limit has lost its first record.
+        Limit limit =
+                group.equals(reportedGroup) ? limits.findGroupLimit() : limits.findPositionLimit(group, addedCount);
+        if (limit != null && !group.equals(reportedGroup)) {
+            reportSizeLimit(group, "Further positions of this group are not mirrored, because " + limit.cause);
+        }
+        return limit;
     }
 
     private void reportSizeLimit(TrackedGroup group, String description) {

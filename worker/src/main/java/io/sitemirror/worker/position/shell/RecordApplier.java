@@ -6,6 +6,7 @@ import io.sitemirror.worker.position.core.GroupFacts;
 import io.sitemirror.worker.position.core.PendingCommit;
 import io.sitemirror.worker.position.core.Position;
 import io.sitemirror.worker.position.ingest.OffsetsListener;
+import java.util.HashSet;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -23,17 +24,24 @@ final class RecordApplier implements OffsetsListener<TrackedPosition> {
     private final BooleanSupplier isReplaying;
     private final BooleanSupplier isImportCompleted;
 
+    /** The groups and positions that the stored state lacks. Null unless the replay may contain refused records. */
+    private @Nullable Set<Object> recovered;
+
+    private boolean refused;
+
     /**
      * Creates an applier.
      *
      * @param knownEndOffset the commits that took effect before it are in the checkpoints already
      * @param stateMissing whether the shard had no stored state
+     * @param recordsRefused whether the stored state lacks records before {@code knownEndOffset}, because of a limit
      */
     RecordApplier(
             GroupTable table,
             AdvanceRunner advances,
             long knownEndOffset,
             boolean stateMissing,
+            boolean recordsRefused,
             BooleanSupplier isReplaying,
             BooleanSupplier isImportCompleted) {
         this.isImportCompleted = isImportCompleted;
@@ -43,11 +51,24 @@ final class RecordApplier implements OffsetsListener<TrackedPosition> {
         this.knownEndOffset = knownEndOffset;
         this.stateMissing = stateMissing;
         this.isReplaying = isReplaying;
+        recovered = recordsRefused ? new HashSet<>() : null;
     }
 
     @Override
-    public @Nullable TrackedPosition findOrCreatePosition(String group, TopicPartition partition) {
-        return table.findOrCreatePosition(group, partition);
+    public @Nullable TrackedPosition findOrCreatePosition(String name, TopicPartition partition) {
+        TrackedGroup group = findOrCreateGroup(name);
+        int formerCount = table.getPositionCount();
+        TrackedPosition position = group == null ? null : table.findOrCreatePosition(group, partition);
+        refused |= position == null;
+        if (recovered != null && position != null && table.getPositionCount() > formerCount) {
+            recovered.add(position);
+        }
+        return position;
+    }
+
+    @Override
+    public boolean hasRefusedRecords() {
+        return refused;
     }
 
     @Override
@@ -75,11 +96,13 @@ final class RecordApplier implements OffsetsListener<TrackedPosition> {
     public void applyCommit(TrackedPosition position, LoggedCommit logged, boolean translation, long effectiveOffset) {
         GroupRecord.OffsetCommit commit = logged.commit();
         TopicPartition partition = position.partition;
-        boolean provisional = stateMissing && logged.historical();
-        if (!translation && effectiveOffset >= knownEndOffset && position.group.isIncluded()) {
+        boolean recovering = wasRefused(position, logged.timestampMs());
+        boolean known = effectiveOffset < knownEndOffset && !recovering;
+        boolean provisional = (stateMissing || recovering) && logged.historical();
+        if (!translation && !known && position.group.isIncluded()) {
             UnverifiedCommits.addCommit(position, commit.offset(), table.clock.getNanoTime());
         }
-        if (effectiveOffset >= knownEndOffset
+        if (!known
                 && !logged.historical()
                 && (translation
                         ? advances.tryConfirm(position, logged)
@@ -87,7 +110,7 @@ final class RecordApplier implements OffsetsListener<TrackedPosition> {
             return;
         }
         GroupEvent event;
-        if (effectiveOffset < knownEndOffset) {
+        if (known) {
             long offset = commit.offset() == PendingCommit.LOG_START ? 0 : commit.offset();
             event = new GroupEvent.Reread(partition, offset, commit.metadata(), logged.recordOffset(), translation);
         } else if (translation && commit.offset() < 0) {
@@ -118,6 +141,10 @@ final class RecordApplier implements OffsetsListener<TrackedPosition> {
         Uuid topicId = event instanceof GroupEvent.Committed && commit.offset() >= 0 && !position.removed
                 ? commit.topicId()
                 : null;
+        Uuid localTopicId = topicId == null ? null : table.getScope().findLocalTopicId(partition);
+        boolean currentTopic = topicId != null && topicId.equals(localTopicId);
+        // All positions share the catalog's instance.
+        topicId = currentTopic ? localTopicId : topicId;
         if (topicId != null && !topicId.equals(position.readPosition().topicId)) {
             table.applyEvent(position.group, new GroupEvent.TopicChecked(partition, topicId));
         }
@@ -125,9 +152,7 @@ final class RecordApplier implements OffsetsListener<TrackedPosition> {
         position.commitTopicId = topicId;
         if (topicId != null) {
             // The record replaces the check of the catalog, unless that has another topic.
-            position.topicCheckNanos = topicId.equals(table.getScope().findLocalTopicId(partition))
-                    ? TrackedPosition.NO_TIME
-                    : table.clock.getNanoTime();
+            position.topicCheckNanos = currentTopic ? TrackedPosition.NO_TIME : table.clock.getNanoTime();
         }
         if (!translation && !commit.metadata().isEmpty()) {
             detectStatefulStreams(position.group, commit.metadata());
@@ -138,7 +163,7 @@ final class RecordApplier implements OffsetsListener<TrackedPosition> {
     public void applyRemoval(TrackedPosition position, long recordOffset, long timestampMs) {
         table.applyEvent(
                 position.group,
-                recordOffset < knownEndOffset
+                recordOffset < knownEndOffset && !wasRefused(position, timestampMs)
                         ? new GroupEvent.Reread(position.partition, Position.NO_OFFSET, "", recordOffset, false)
                         : new GroupEvent.Removed(position.partition, recordOffset, timestampMs));
     }
@@ -146,7 +171,7 @@ final class RecordApplier implements OffsetsListener<TrackedPosition> {
     @Override
     public void applySubscription(
             GroupRecord.SubscriptionChange change, int leaderEpoch, long timestampMs, long recordOffset) {
-        TrackedGroup group = table.findOrCreateGroup(change.group());
+        TrackedGroup group = findOrCreateGroup(change.group());
         if (group == null) {
             return;
         }
@@ -171,8 +196,9 @@ final class RecordApplier implements OffsetsListener<TrackedPosition> {
         group.lastTopics = topics.isEmpty() ? group.lastTopics : Set.copyOf(topics);
         group.addRunPatterns();
         table.factsToStore.add(group);
+        table.chargeNames(group);
         // The stored facts reflect a record that is read again.
-        if (recordOffset >= knownEndOffset) {
+        if (recordOffset >= knownEndOffset || isRecovered(group)) {
             table.applyEvent(group, new GroupEvent.MembersChanged(topics, group.findMemberPatterns(), timeMs));
             if (isReplaying.getAsBoolean() && change.isDeparture()) {
                 table.applyEvent(group, new GroupEvent.SubscriptionCompacted(Set.of(change.getKeyPattern())));
@@ -182,10 +208,30 @@ final class RecordApplier implements OffsetsListener<TrackedPosition> {
 
     @Override
     public void onReplayedEpochChange(String name) {
-        TrackedGroup group = table.findOrCreateGroup(name);
+        TrackedGroup group = findOrCreateGroup(name);
         if (group != null) {
             table.applyEvent(group, new GroupEvent.SubscriptionCompacted(Set.of()));
         }
+    }
+
+    private @Nullable TrackedGroup findOrCreateGroup(String name) {
+        recovered = recovered != null && isReplaying.getAsBoolean() ? recovered : null;
+        int formerCount = table.groups.size();
+        TrackedGroup group = table.findOrCreateGroup(name);
+        refused |= group == null;
+        if (recovered != null && group != null && table.groups.size() > formerCount) {
+            recovered.add(group);
+        }
+        return group;
+    }
+
+    /** The positions of records before a {@code delete-group} command were removed, not refused. */
+    private boolean wasRefused(TrackedPosition position, long timestampMs) {
+        return isRecovered(position) && timestampMs > position.group.getFacts().generation();
+    }
+
+    private boolean isRecovered(Object groupOrPosition) {
+        return recovered != null && recovered.contains(groupOrPosition);
     }
 
     private void setClientLeaderEpoch(TrackedGroup group, int leaderEpoch) {

@@ -76,6 +76,16 @@ public final class ShardEngine implements ShardReader.Target, StoredState, Excha
             return new ShardEngine(context, scope, this);
         }
 
+        /** Charges the heap budget for the tables of all checkpoint connections. */
+        public void setConnectionBytes(long bytes) {
+            heap.setConnectionBytes(bytes);
+        }
+
+        /** Returns whether the heap has room for a shard that needs {@code bytes}. */
+        public boolean canRestore(long bytes) {
+            return heap.canRestore(bytes);
+        }
+
         public WireVersion decodeVersion(CheckpointGeneration message) {
             return VersionEntry.fromProto(message);
         }
@@ -131,6 +141,7 @@ public final class ShardEngine implements ShardReader.Target, StoredState, Excha
     private final TableCodec codec;
     private final CommandRunner commands;
     private boolean stateMissing;
+    private boolean recordsRefused;
     private boolean replaying = true;
 
     /** The time of the site's restart after which the groups' members were last marked as unconfirmed. */
@@ -171,13 +182,20 @@ public final class ShardEngine implements ShardReader.Target, StoredState, Excha
     @Override
     public OffsetsListener<?> createListener(long knownEndOffset) {
         return new RecordApplier(
-                table, advances, knownEndOffset, stateMissing, () -> replaying, reachability::isImportCompleted);
+                table,
+                advances,
+                knownEndOffset,
+                stateMissing,
+                recordsRefused,
+                () -> replaying,
+                reachability::isImportCompleted);
     }
 
     @Override
     public StoredShardProgress restoreState(Map<ByteBuffer, ByteBuffer> records) throws IOException {
         StoredShardProgress progress = codec.restoreState(records);
         stateMissing = progress.getTimeMs() == 0;
+        recordsRefused = progress.getRecordsRefused();
         restartTimeMs = progress.getRestartTimeMs();
         if (progress.getSweepTimeMs() != 0) {
             timer.setStartTimeMs(progress.getSweepTimeMs());
@@ -268,6 +286,16 @@ public final class ShardEngine implements ShardReader.Target, StoredState, Excha
     @Override
     public int countPositions() {
         return table.getPositionCount();
+    }
+
+    /** See {@link ShardLimits#checkGrowth}. */
+    public void checkGrowth(long loadingBytes, long clampedBytes) {
+        table.limits.checkGrowth(loadingBytes, clampedBytes);
+    }
+
+    /** See {@link ShardLimits#hasRegainedRoom}. */
+    public boolean hasRegainedRoom() {
+        return table.limits.hasRegainedRoom();
     }
 
     public MirrorScope getScope() {

@@ -124,7 +124,9 @@ record StartDescriber(
         long committedOffset = tracked == null ? Position.NO_OFFSET : tracked.getCommittedOffset();
         PartitionStart.Builder result = PartitionStart.newBuilder().setCommittedOffset(committedOffset);
         if (group == null) {
-            return result.setLocal(true);
+            // A refused group gets no seeds, so any of its partitions can be new.
+            return result.setLocal(true)
+                    .setSeeded(table.hasRefusedGroups() && table.getScope().includesGroup(query.getGroup()));
         }
         if (committedOffset < 0
                 && (!table.getScope().includesPartition(partition)

@@ -99,15 +99,17 @@ final class TableCodec {
                     group.get().facts = StoredGroup.parseFrom(value);
                 }
             }
-            table.heap.requireRoomToRestore(
+            table.limits.requireRoomToRestore(HeapBudget.estimateBytes(
                     groups.size(),
                     groups.values().stream()
                             .flatMap(group -> group.blocks.values().stream())
                             .mapToLong(StoredPositionBlock::getPositionsCount)
-                            .sum());
+                            .sum()));
             Map<CheckpointGeneration, VersionEntry> versions = new HashMap<>();
             for (Map.Entry<String, GroupRecords> group : groups.entrySet()) {
                 restoreGroup(table.getOrCreateGroup(group.getKey()), group.getValue(), records, versions);
+                // The counts omit metadata and subscriptions.
+                table.limits.requireRoomToRestore(0);
             }
         } catch (IndexOutOfBoundsException e) {
             throw new IOException("A record has an invalid table index: " + e.getMessage(), e);
@@ -135,7 +137,7 @@ final class TableCodec {
                     key,
                     new Subscription(
                             part.getHasMembers(),
-                            Set.copyOf(part.getTopicsList()),
+                            FactsCodec.internNames(part.getTopicsList()),
                             part.getPattern(),
                             false,
                             part.getSessionTimeoutMs()));
@@ -175,6 +177,7 @@ final class TableCodec {
         if (group.isShareGroup() || group.rehearsal) {
             table.updateSettings(group);
         }
+        table.chargeNames(group);
     }
 
     /** Takes the local facts from a block that an earlier release has stored. */

@@ -22,6 +22,15 @@ import org.jspecify.annotations.Nullable;
 final class TrackedGroup extends Group {
     static final int MAX_RUN_PATTERN_COUNT = 16;
 
+    /** A subscription record and its stored copy, without their text. */
+    private static final int BYTES_PER_SUBSCRIPTION = 350;
+
+    /** A reference to a shared name in several sets. The name is also in a stored record. */
+    private static final int BYTES_PER_NAME = 32;
+
+    /** The part of {@link HeapBudget#BYTES_PER_GROUP} that covers the names and subscription of a usual group. */
+    private static final int INCLUDED_NAME_BYTES = 700;
+
     private static final TopicPartition NO_PARTITION = new TopicPartition("", 0);
 
     /** The positions that share one record of the checkpoint topic. */
@@ -76,6 +85,9 @@ final class TrackedGroup extends Group {
 
     /** The number of positions whose commit waits for a lookup. */
     int convertingCount;
+
+    /** The result of {@link #estimateNameBytes} that the heap budget has been charged for. */
+    long chargedNameBytes;
 
     /** The group's part of the shard's seeds, as last counted. */
     int countedSeeds;
@@ -140,7 +152,7 @@ final class TrackedGroup extends Group {
             position.block.positions.remove(position);
         }
         firstFreeBlockIndex = 0;
-        exceededSizeLimit = null;
+        exceededSizeLimit = getPositionCount() == 0 ? null : exceededSizeLimit;
     }
 
     /** Returns the block of {@code position}. A position that has none joins the first one with room. */
@@ -205,6 +217,30 @@ final class TrackedGroup extends Group {
     @Nullable
     String findExceededLimit() {
         return exceededSizeLimit == null ? exceededSeedLimit : exceededSizeLimit;
+    }
+
+    /** Returns the heap use of the group's name, subscriptions and topic sets beyond that of a usual group. */
+    long estimateNameBytes() {
+        long bytes = (long) getName().length() * HeapBudget.BYTES_PER_CHARACTER
+                + sumNameBytes(getFacts().topics())
+                + sumNameBytes(getFacts().inferredTopics().keySet())
+                + sumNameBytes(getFacts().patterns())
+                + sumNameBytes(runPatterns);
+        for (Map.Entry<String, Subscription> part : subscriptions.entrySet()) {
+            long length = part.getKey().length() + part.getValue().pattern().length();
+            bytes += BYTES_PER_SUBSCRIPTION
+                    + length * HeapBudget.BYTES_PER_CHARACTER
+                    + sumNameBytes(part.getValue().topics());
+        }
+        return Math.max(0, bytes - INCLUDED_NAME_BYTES);
+    }
+
+    private static long sumNameBytes(Set<String> names) {
+        long bytes = 0;
+        for (String name : names) {
+            bytes += BYTES_PER_NAME + name.length();
+        }
+        return bytes;
     }
 
     private Block getBlock(int index) {

@@ -24,6 +24,9 @@ final class TrackedPosition implements ShardPosition {
     /** The bits of the {@link TrackedQueue}s that hold the position. */
     int queueBits;
 
+    /** The result of {@link #estimateExtraBytes} that the heap budget has been charged for. */
+    int chargedBytes;
+
     /** The number of applications' open transactions that have a commit of the position. */
     int openCommitCount;
 
@@ -79,6 +82,12 @@ final class TrackedPosition implements ShardPosition {
 
     Position readPosition() {
         return group.readPosition(index);
+    }
+
+    /** Returns the heap use beyond that of a position with one checkpoint and no metadata. */
+    int estimateExtraBytes() {
+        return Math.max(0, group.countCheckpoints(index) - 1) * HeapBudget.BYTES_PER_CHECKPOINT
+                + group.sumMetadataLengths(index) * HeapBudget.BYTES_PER_CHARACTER;
     }
 
     boolean isFactsEntry() {

@@ -102,6 +102,10 @@ public final class ClampedStore {
         partition.sendChanges();
     }
 
+    public long getSizeBytes() {
+        return partition.getSizeBytes();
+    }
+
     public long getRevision() {
         return partition.getRevision();
     }

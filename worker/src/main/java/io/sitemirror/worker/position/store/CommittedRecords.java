@@ -20,6 +20,11 @@ final class CommittedRecords {
     private final Map<Long, List<LogBatch>> openTransactions = new HashMap<>();
     private final Set<Long> transactionalProducerIds = new LinkedHashSet<>();
     private long lastTransactionOffset = -1;
+    private long sizeBytes;
+
+    long getSizeBytes() {
+        return sizeBytes;
+    }
 
     void applyBatch(LogBatch batch) {
         if (batch.kind() == LogBatch.Kind.NON_TRANSACTIONAL) {
@@ -52,15 +57,18 @@ final class CommittedRecords {
 
     private void commitBatch(LogBatch batch) {
         for (LogRecord record : batch.readRecords()) {
-            if (record.key() != null) {
-                committed.merge(
-                        ByteString.copyFrom(record.key().duplicate()),
-                        new Version(
-                                record.offset(),
-                                record.value() == null
-                                        ? null
-                                        : ByteString.copyFrom(record.value().duplicate())),
-                        (previous, next) -> previous.offset() > next.offset() ? previous : next);
+            if (record.key() == null) {
+                continue;
+            }
+            ByteString key = ByteString.copyFrom(record.key().duplicate());
+            Version previous = committed.get(key);
+            if (previous == null || previous.offset() <= record.offset()) {
+                ByteString value = record.value() == null
+                        ? null
+                        : ByteString.copyFrom(record.value().duplicate());
+                committed.put(key, new Version(record.offset(), value));
+                sizeBytes += FencedPartition.estimateBytes(key, value)
+                        - FencedPartition.estimateBytes(key, previous == null ? null : previous.value());
             }
         }
     }

@@ -38,6 +38,9 @@ final class FencedPartition {
     private static final int MAX_BATCH_SIZE = 512 << 10;
     private static final int RECORD_OVERHEAD = 48;
 
+    /** A map entry and two byte strings. */
+    private static final int VALUE_HEAP_OVERHEAD = 130;
+
     /** An acknowledged batch can be lost in a truncation before it is read. */
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(2);
 
@@ -88,6 +91,7 @@ final class FencedPartition {
     private long durableRevision;
     private long readOffset;
     private long progressNanos;
+    private long ownedBytes;
     private boolean producersKnown;
     private boolean caughtUp;
 
@@ -119,6 +123,15 @@ final class FencedPartition {
         return phase instanceof Owning;
     }
 
+    /** Returns the heap use of the values that have been read or put. */
+    long getSizeBytes() {
+        return phase instanceof Claiming claiming ? claiming.records().getSizeBytes() : ownedBytes;
+    }
+
+    static long estimateBytes(ByteString key, @Nullable ByteString value) {
+        return value == null ? 0 : VALUE_HEAP_OVERHEAD + key.size() + value.size();
+    }
+
     /** Returns the latest value, which may not be durable yet. The partition must be claimed. */
     @Nullable
     ByteString findValue(ByteString key) {
@@ -128,7 +141,9 @@ final class FencedPartition {
     /** Sets a value, or deletes it if {@code value} is null. The partition must be claimed. */
     void putValue(ByteString key, @Nullable ByteString value) {
         Map<ByteString, ByteString> values = ((Owning) phase).values();
-        if (!Objects.equals(value, value == null ? values.remove(key) : values.put(key, value))) {
+        ByteString previous = value == null ? values.remove(key) : values.put(key, value);
+        if (!Objects.equals(value, previous)) {
+            ownedBytes += estimateBytes(key, value) - estimateBytes(key, previous);
             queueKey(key);
             changedKeys.remove(key);
             changedKeys.put(key, ++revision);
@@ -295,6 +310,7 @@ final class FencedPartition {
         }
         if (phase instanceof Claiming claiming) {
             Content content = claiming.records().getContent(batch.baseOffset());
+            ownedBytes = claiming.records().getSizeBytes();
             phase = new Owning(new LinkedHashMap<>(content.values()));
             claiming.onClaimed().accept(content);
         }

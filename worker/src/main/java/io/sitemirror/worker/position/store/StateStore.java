@@ -152,6 +152,11 @@ public final class StateStore {
         return leaderUnchanged;
     }
 
+    /** Returns the heap use of the records that have been read and not restored yet. */
+    public long getLoadingBytes() {
+        return partition.isClaimed() ? 0 : partition.getSizeBytes();
+    }
+
     @Nullable
     public WriteDelay findDelay() {
         return partition.findDelay();

@@ -45,6 +45,7 @@ public final class CheckpointDecoder {
     private final String localSite;
     private final String peerSite;
     private final Function<CheckpointGeneration, WireVersion> versionDecoder;
+    private long textLength;
 
     public CheckpointDecoder(
             String localSite, String peerSite, Function<CheckpointGeneration, WireVersion> versionDecoder) {
@@ -70,9 +71,15 @@ public final class CheckpointDecoder {
         }
     }
 
+    /** Returns the heap use of the tables. */
+    public long getSizeBytes() {
+        return (long) WireCell.SIZE_BYTES * (positions.size() + groups.size() + versions.size()) + textLength;
+    }
+
     private void extendTables(CheckpointUpdate update) throws IOException {
         if (update.getReset()) {
             Stream.of(positions, groups, topics, versions).forEach(List::clear);
+            textLength = 0;
         }
         checkField(
                 positions.size() + update.getDetailRowDeltasCount() + groups.size() + topics.size() + versions.size()
@@ -81,6 +88,7 @@ public final class CheckpointDecoder {
         for (int index = 0; index < update.getGroupsCount(); index++) {
             checkField(update.getGroupsBytes(index).size() <= Short.MAX_VALUE, "group name length");
             groups.add(update.getGroups(index));
+            textLength += update.getGroups(index).length();
         }
         for (CheckpointUpdate.Topic topic : update.getTopicsList()) {
             checkField(
@@ -129,10 +137,11 @@ public final class CheckpointDecoder {
                 ReceivedPosition detailed =
                         decodeDetails(update, detailIndex, columns, offset, historyIds[detailIndex]);
                 detailIndex++;
+                textLength += detailed.getMetadataLength();
                 if (isNew) {
                     positions.add(detailed);
                 } else {
-                    positions.set(index, detailed);
+                    textLength -= positions.set(index, detailed).getMetadataLength();
                 }
             }
             ReceivedPosition position = positions.get(index);

@@ -21,6 +21,9 @@ public final class CheckpointEncoder {
     /** The keys of {@code positions} combine the topic index and the partition. */
     private record SentGroup(int index, Long2ObjectMap<SentPosition> positions) {}
 
+    /** The positions with equal versions share this instance. */
+    private record SentVersion(int index, WireVersion version) {}
+
     private record TopicKey(String site, String name, Uuid id) {}
 
     private static final class SentPosition extends WireCell {
@@ -34,7 +37,7 @@ public final class CheckpointEncoder {
 
     private final Map<String, SentGroup> groups = new HashMap<>();
     private final Map<TopicKey, Integer> topics = new HashMap<>();
-    private final Map<WireVersion, Integer> versions = new HashMap<>();
+    private final Map<WireVersion, SentVersion> versions = new HashMap<>();
     private final LongSet sentHistoryIds = new LongOpenHashSet();
     private final Map<Long, HistoryEntries> unsentHistories = new HashMap<>();
     private CheckpointUpdate.Builder update = CheckpointUpdate.newBuilder().setReset(true);
@@ -42,10 +45,20 @@ public final class CheckpointEncoder {
     private long transactionTimeMs;
     private int textLength;
     private int positionCount;
+    private long metadataLength;
 
     /** Returns the number of table entries, which only grows. */
     public int getTableSize() {
         return positionCount + topics.size() + versions.size() + sentHistoryIds.size();
+    }
+
+    /** Returns the heap use of the tables, without the metadata, which they share with the positions. */
+    public long getSizeBytes() {
+        return (long) WireCell.SIZE_BYTES * (positionCount + 2L * groups.size() + versions.size());
+    }
+
+    public long getMetadataLength() {
+        return metadataLength;
     }
 
     public boolean isFull() {
@@ -59,12 +72,14 @@ public final class CheckpointEncoder {
         long key = ((long) topicIndex << Integer.SIZE) | partition.partition();
         SentPosition sent = sentGroup.positions().get(key);
         if (sent == null || !sent.equalsExceptOffset(checkpoint)) {
-            addDetails(sentGroup.index(), topicIndex, partition.partition(), checkpoint);
+            SentVersion version = findOrAddVersion(checkpoint.version());
+            addDetails(sentGroup.index(), topicIndex, partition.partition(), version.index(), checkpoint);
+            metadataLength += checkpoint.metadata().length() - (sent == null ? 0 : sent.getMetadataLength());
             if (sent == null) {
                 sent = new SentPosition(positionCount++, checkpoint);
                 sentGroup.positions().put(key, sent);
             }
-            sent.setDetails(checkpoint);
+            sent.setDetails(version.version(), checkpoint);
         }
         if (checkpoint.transactionTimeMs() != 0) {
             update.addTransactionRowDeltas(columns.transactionRow.encode(update.getOffsetDeltasCount()))
@@ -120,11 +135,15 @@ public final class CheckpointEncoder {
         });
     }
 
-    private void addDetails(int groupIndex, int topicIndex, int partition, WireCheckpoint checkpoint) {
-        int versionIndex = versions.computeIfAbsent(checkpoint.version(), version -> {
+    private SentVersion findOrAddVersion(WireVersion key) {
+        return versions.computeIfAbsent(key, version -> {
             update.addGenerations(version.toProto());
-            return versions.size();
+            return new SentVersion(versions.size(), version);
         });
+    }
+
+    private void addDetails(
+            int groupIndex, int topicIndex, int partition, int versionIndex, WireCheckpoint checkpoint) {
         textLength += checkpoint.metadata().length();
         boolean longMetadata = WireCheckpoint.isLongMetadata(checkpoint.metadata());
         if (longMetadata) {

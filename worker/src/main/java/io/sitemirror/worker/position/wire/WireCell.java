@@ -6,6 +6,9 @@ import org.apache.kafka.common.Uuid;
 
 /** Holds a connection's last checkpoint of one position by value, so that an advance stores no reference to a new object. */
 class WireCell {
+    /** The heap use of a cell and of its table entry, without the metadata. */
+    static final int SIZE_BYTES = 68;
+
     private WireVersion version;
     private Uuid topicId;
     private String metadata;
@@ -26,12 +29,17 @@ class WireCell {
                 version, new OriginPosition(topicId, leaderEpoch, offset), metadata, historyId, transactionTimeMs);
     }
 
-    final void setDetails(WireCheckpoint checkpoint) {
-        version = checkpoint.version();
+    /** {@code sharedVersion} equals the version of {@code checkpoint}. */
+    final void setDetails(WireVersion sharedVersion, WireCheckpoint checkpoint) {
+        version = sharedVersion;
         topicId = checkpoint.position().topicId();
         metadata = checkpoint.metadata();
         leaderEpoch = checkpoint.position().leaderEpoch();
         historyId = checkpoint.historyId();
+    }
+
+    final int getMetadataLength() {
+        return metadata.length();
     }
 
     final long getOffset() {
