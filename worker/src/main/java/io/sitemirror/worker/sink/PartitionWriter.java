@@ -394,6 +394,10 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
         if (queue.seekTo(recorder.getResumePosition(), lastRecord)) {
             backoffMs = 0;
         }
+        AdoptedPrefix prefix = findAdoptedPrefix();
+        if (prefix != null) {
+            queue.requireValidation(prefix.originEnd());
+        }
         context.copies().addWriter(partition, new ServedCopy());
         onIdle(fence.end().offset(), fence.end().leaderEpoch());
     }
@@ -519,8 +523,12 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
         deletedTail = null;
     }
 
+    private @Nullable AdoptedPrefix findAdoptedPrefix() {
+        return settings.topic().adoptedPrefixes().get(partition.partition());
+    }
+
     private long getAdoptedEndOffset() {
-        AdoptedPrefix prefix = settings.topic().adoptedPrefixes().get(partition.partition());
+        AdoptedPrefix prefix = findAdoptedPrefix();
         return prefix == null ? 0 : prefix.copyEndOffset();
     }
 
@@ -590,7 +598,7 @@ final class PartitionWriter implements PartitionTakeover.Listener, FencedLog.Lis
                 createSearchScope(),
                 queue,
                 new DivergenceResolver.Copy(
-                        getAdoptedEndOffset(),
+                        findAdoptedPrefix(),
                         copyEndOffset,
                         settings.topic().origin().isCompacted(),
                         getOpenCopy().fencedLastRecord()),

@@ -231,6 +231,11 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
             unsubscribe();
             onEntry.run();
         } else {
+            if (getLastRecord() != null) {
+                // The origin has rejected the last record, such as an adopted one. Only a new subscription compares the
+                // one before it.
+                unsubscribe();
+            }
             resolveDivergence(divergence, null, divergence.offset(), previousOffset);
         }
     }
@@ -487,6 +492,16 @@ final class RecordQueue implements FeedListener, CatchUpTracker.Partition, Diver
         position = resumePosition;
         lastCopiedRecord = position == null ? null : RecordFingerprint.selectForPosition(position, lastRecord);
         return true;
+    }
+
+    /** Lets the origin name its last record before a start position up to {@code adoptedEnd}, which a restore can replace. */
+    void requireValidation(OriginPosition adoptedEnd) {
+        if (lastCopiedRecord == null
+                && position != null
+                && position.topicId().equals(adoptedEnd.topicId())
+                && position.offset() <= adoptedEnd.offset()) {
+            lastCopiedRecord = RecordFingerprint.createUnknownBefore(position);
+        }
     }
 
     /**

@@ -16,6 +16,7 @@ import io.sitemirror.worker.history.OriginHistory;
 import io.sitemirror.worker.offsetsync.map.OffsetMap;
 import io.sitemirror.worker.sink.RecordQueue.Gap;
 import io.sitemirror.worker.sink.divergence.Divergence;
+import io.sitemirror.worker.sink.divergence.DivergenceResolver;
 import io.sitemirror.worker.sink.divergence.SearchScope;
 import io.sitemirror.worker.sink.status.PartitionProblems;
 import java.time.Duration;
@@ -497,6 +498,14 @@ final class UpstreamSelector implements PeerSearch.Listener {
         }
         OriginPosition position = gap.position();
         OriginState.Successor successor = gap.successor();
+        // Each owner of a copy without later records compares the last adopted one. That is no sign of a loss.
+        if (gap.divergence() != null
+                && DivergenceResolver.concernsAdoptedRecord(
+                        gap.divergence(),
+                        settings.get().topic().adoptedPrefixes().get(getIndex()),
+                        scopes.get().recorder())) {
+            return;
+        }
         if (position != null && successor != null && isCleanElection(position, successor)) {
             return;
         }

@@ -193,8 +193,8 @@ final class CopyMatcher implements CopySearch {
         IntStream ofTopic = listSegments().filter(index -> hasTopic(index, position.topicId()));
         if (!target.startsAtEarliest()) {
             // Nothing relates a start position to a lost tail that begins before it.
-
-            ofTopic.filter(index -> getStart(index).offset() < position.offset() || isFirstOfTopic(index))
+            ofTopic.takeWhile(index -> origin.verdict() == Verdict.ACCEPTED || !replacesAdoptedRecords(index))
+                    .filter(index -> getStart(index).offset() < position.offset() || isFirstOfTopic(index))
                     .max()
                     .ifPresent(index -> probes.add(new Probe(Purpose.RECORDS_BY_EPOCHS, index, position)));
         } else if (origin.verdict() == Verdict.ACCEPTED) {
@@ -202,6 +202,16 @@ final class CopyMatcher implements CopySearch {
         } else {
             addSegmentProbes(0);
         }
+    }
+
+    /** Returns whether the segment starts before the first one of its topic. The target may have adopted the same lost records. */
+    private boolean replacesAdoptedRecords(int index) {
+        OriginPosition start = getStart(index);
+        return !isFirstOfTopic(index)
+                && start.offset() < position.offset()
+                && IntStream.range(0, index)
+                        .noneMatch(earlier -> hasTopic(earlier, start.topicId())
+                                && getStart(earlier).offset() <= start.offset());
     }
 
     private void addAnchorProbes(OriginHeader lastRecord) {

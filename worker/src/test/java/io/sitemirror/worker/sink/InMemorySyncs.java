@@ -43,6 +43,7 @@ final class InMemorySyncs {
 
     private final Map<TopicIdPartition, List<Long>> segmentStarts = new ConcurrentHashMap<>();
     private final Map<TopicIdPartition, List<PartitionRecorder.SegmentEnd>> segmentEnds = new ConcurrentHashMap<>();
+    private final Map<TopicIdPartition, Long> streamStarts = new ConcurrentHashMap<>();
     private final Map<TopicIdPartition, Progress> progress = new ConcurrentHashMap<>();
     private final Map<TopicIdPartition, Map<Long, Long>> appends = new ConcurrentHashMap<>();
 
@@ -64,6 +65,7 @@ final class InMemorySyncs {
     /** Makes a copy without origin headers resume at {@code position}. */
     void storeProgress(TopicIdPartition partition, OriginPosition position) {
         progress.put(partition, new Progress(0, position, false));
+        streamStarts.put(partition, position.offset());
     }
 
     /** Returns a task that discards the progress that is stored after this call. */
@@ -217,7 +219,13 @@ final class InMemorySyncs {
         }
 
         @Override
+        public long getStreamStartOffset() {
+            return streamStarts.getOrDefault(partition, 0L);
+        }
+
+        @Override
         public void recordStart(OriginPosition start) {
+            streamStarts.computeIfPresent(partition, (unused, offset) -> Math.min(offset, start.offset()));
             getSegmentStartOffsets().add(copyEndOffset);
             if (progress.containsKey(partition)) {
                 getSegmentEnds()

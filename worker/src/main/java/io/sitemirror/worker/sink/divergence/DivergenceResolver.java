@@ -5,6 +5,7 @@ import io.sitemirror.worker.feed.OtherLastRecord;
 import io.sitemirror.worker.feed.RecordFingerprint;
 import io.sitemirror.worker.offsetsync.PartitionRecorder;
 import io.sitemirror.worker.runtime.Cancellable;
+import io.sitemirror.worker.topic.AdoptedPrefix;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -13,10 +14,10 @@ import org.jspecify.annotations.Nullable;
 public final class DivergenceResolver implements Cancellable {
     /**
      * The offsets that sinks have written, whether the topic is compacted, and the last record at the fence, which the
-     * copy may no longer have.
+     * copy may no longer have. {@code prefix} precedes those offsets.
      */
     public record Copy(
-            long startOffset,
+            @Nullable AdoptedPrefix prefix,
             long endOffset,
             boolean compacted,
             @Nullable RecordFingerprint fencedLastRecord) {}
@@ -59,6 +60,10 @@ public final class DivergenceResolver implements Cancellable {
 
     public void start(Divergence divergence) {
         OtherLastRecord otherLastRecord = divergence.otherLastRecord();
+        if (otherLastRecord != null && concernsAdoptedRecord(divergence, copy.prefix(), scope.recorder())) {
+            createAdoptedSearch(divergence).startAtRecord(otherLastRecord.getOffset());
+            return;
+        }
         startSearch(divergence, result -> {
             if (otherLastRecord != null) {
                 compareRecords(divergence.previous(), otherLastRecord, result.lastCommonRecord());
@@ -79,9 +84,49 @@ public final class DivergenceResolver implements Cancellable {
         });
     }
 
+    /** Returns whether {@code divergence} only names an origin record that precedes all those with a header in the copy. */
+    public static boolean concernsAdoptedRecord(
+            Divergence divergence, @Nullable AdoptedPrefix prefix, PartitionRecorder recorder) {
+        OtherLastRecord record = divergence.otherLastRecord();
+        return record != null && record.getOffset() < findAdoptedEnd(divergence, prefix, recorder);
+    }
+
+    /** Returns the origin offset below which the copy has only adopted records of the divergence's topic, or 0. */
+    private static long findAdoptedEnd(
+            Divergence divergence, @Nullable AdoptedPrefix prefix, PartitionRecorder recorder) {
+        return prefix != null
+                        && prefix.originEnd()
+                                .topicId()
+                                .equals(divergence.previous().topicId())
+                ? Math.min(prefix.originEnd().offset(), recorder.getStreamStartOffset())
+                : 0;
+    }
+
+    private AdoptedDivergenceSearch createAdoptedSearch(Divergence divergence) {
+        AdoptedDivergenceSearch adoptedSearch =
+                new AdoptedDivergenceSearch(scope, Objects.requireNonNull(copy.prefix()), result -> {
+                    beforeResolution.run();
+                    result.ifPresentOrElse(
+                            end -> subscriber.resolveDivergence(
+                                    end.position(),
+                                    end.lastRecord(),
+                                    end.position().offset(),
+                                    divergence.previous().offset()),
+                            () -> subscriber.acceptLastRecord(
+                                    Objects.requireNonNull(divergence.otherLastRecord()), true));
+                });
+        probe = adoptedSearch;
+        return adoptedSearch;
+    }
+
     private void rewindSubscriber(Divergence divergence, DivergenceSearch.Result result) {
-        beforeResolution.run();
         OriginPosition retainedEnd = divergence.retainedEnd();
+        long adoptedEnd = findAdoptedEnd(divergence, copy.prefix(), scope.recorder());
+        if (retainedEnd != null && result.lastCommonRecord() == null && retainedEnd.offset() < adoptedEnd) {
+            createAdoptedSearch(divergence).startInRange(retainedEnd, adoptedEnd);
+            return;
+        }
+        beforeResolution.run();
         OriginPosition foundEnd = result.resumePosition();
         // Only a record that the search has found to be common outweighs the history IDs.
         if (retainedEnd != null && (foundEnd.leaderEpoch() < 0 || foundEnd.offset() < retainedEnd.offset())) {
@@ -104,14 +149,16 @@ public final class DivergenceResolver implements Cancellable {
 
     @Override
     public void cancel() {
-        Objects.requireNonNull(search).cancel();
+        if (search != null) {
+            search.cancel();
+        }
         probe.cancel();
     }
 
     private void startSearch(Divergence divergence, Consumer<DivergenceSearch.Result> onResult) {
         search = new DivergenceSearch(scope, divergence, onResult);
         search.start(
-                copy.startOffset(),
+                copy.prefix() == null ? 0 : copy.prefix().copyEndOffset(),
                 copy.endOffset(),
                 scope.recorder().getStreamStartOffset(),
                 scope.recorder().getSegmentStartOffsets());
