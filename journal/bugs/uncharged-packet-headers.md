@@ -23,3 +23,13 @@ That is true only of one that fragments or has a larger outer MTU: its sockets l
 **Cost.** A link whose own MTU is below 1,500 bytes is charged for a tunnel that it does not have: 2.7% at 1,460 bytes.
 
 **Test.** `SocketGateTest`, whose IPv6 and tunnel cases were seen failing.
+
+## Ethernet headers
+
+Workers, the shaper and the packet-level link all counted IP packets, whereas an interface's counters and most policers count frames. All three now add a frame's 18 bytes.
+
+**Cost.** A backlog moves 1.2% less payload in full packets, and about 1.8% if the other direction's acknowledgements share the budget. Earlier figures of link use are in IP bytes.
+
+**Test.** All five cases of `SocketGateTest.chargesWholePackets` fail without it.
+
+**What remains.** A socket cannot see a VLAN tag, a tunnel that keeps the segment size, or a queue of other traffic that [empties at once](../disturbed-senders.md#what-remains).

@@ -1,7 +1,7 @@
 // Joins the TUN devices "wan0" and "wan1" by a link with delay, random loss and a tail-drop bottleneck queue. It needs
 // no netem. SIGUSR1 cuts the link, SIGUSR2 heals it, and SIGTERM prints one line per millisecond and exits:
 //
-//   <1 if the link was cut> <IP bytes that entered wan0> <IP bytes that entered wan1>
+//   <1 if the link was cut> <frame bytes that entered wan0> <frame bytes that entered wan1>
 //
 // Bytes are counted before any loss, so they include retransmissions.
 #define _GNU_SOURCE
@@ -18,7 +18,7 @@
 #include <time.h>
 #include <unistd.h>
 
-enum { MTU = 1500, RING_SIZE = 1 << 16, BATCH_SIZE = 32, MAX_DURATION_MS = 3600 * 1000, IDLE_SLEEP_US = 200 };
+enum { MTU = 1500, ETHERNET_BYTES = 18, RING_SIZE = 1 << 16, BATCH_SIZE = 32, MAX_DURATION_MS = 3600 * 1000, IDLE_SLEEP_US = 200 };
 static const double QUEUE_SECONDS = 0.05;
 
 struct packet {
@@ -40,7 +40,7 @@ static struct direction directions[2];
 static atomic_bool cut_by_ms[MAX_DURATION_MS];
 static atomic_bool link_cut;
 static atomic_bool stop_requested;
-static int tunnel_bytes;
+static int overhead_bytes;
 static double start_time, delay_seconds, loss_probability, bytes_per_second;
 
 static double get_time(void) {
@@ -74,7 +74,7 @@ static bool admit_packet(struct direction *direction, struct packet *packet, dou
     if (link_cut || departure_time > now + QUEUE_SECONDS) {
         return false;
     }
-    direction->queue_end_time = departure_time + (packet->size + tunnel_bytes) / bytes_per_second;
+    direction->queue_end_time = departure_time + (packet->size + overhead_bytes) / bytes_per_second;
     packet->delivery_time = direction->queue_end_time + delay_seconds;
     return rand_r(&direction->random_state) >= loss_probability * RAND_MAX;
 }
@@ -93,7 +93,7 @@ static void *forward_packets(void *argument) {
                 break;
             }
             idle = false;
-            direction->bytes_by_ms[millisecond] += packet->size + tunnel_bytes;
+            direction->bytes_by_ms[millisecond] += packet->size + overhead_bytes;
             tail += admit_packet(direction, packet, now);
         }
         for (int count = 0; count < BATCH_SIZE / 2 && head != tail; count++, head++) {
@@ -121,7 +121,7 @@ int main(int argc, char **argv) {
     delay_seconds = atof(argv[1]) / 2000;
     loss_probability = atof(argv[2]) / 100;
     bytes_per_second = atof(argv[3]) * 125000;
-    tunnel_bytes = atoi(argv[4]);
+    overhead_bytes = ETHERNET_BYTES + atoi(argv[4]);
     start_time = get_time();
     signal(SIGUSR1, handle_signal);
     signal(SIGUSR2, handle_signal);

@@ -13,10 +13,10 @@ import java.util.SplittableRandom;
  * round-robin order, which approximates TCP's fair sharing of a bottleneck.
  */
 final class Transmitter {
-    /** IPv4 (20 bytes), TCP (20) and the TCP timestamp option (12). */
-    static final int HEADER_BYTES = 52;
+    /** Ethernet (18 bytes), IPv4 (20), TCP (20) and the TCP timestamp option (12). */
+    static final int HEADER_BYTES = 70;
 
-    static final int SEGMENT_PAYLOAD_BYTES = 1500 - HEADER_BYTES;
+    static final int SEGMENT_PAYLOAD_BYTES = 1518 - HEADER_BYTES;
     static final long MAX_QUEUE_NANOS = 50_000_000;
     private static final int SEGMENTS_PER_ACKNOWLEDGEMENT = 2;
 

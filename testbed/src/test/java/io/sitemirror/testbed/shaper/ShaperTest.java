@@ -67,7 +67,7 @@ class ShaperTest {
         transferAndVerify(List.of(FROM_NORTH), 1_448_000);
         ByteCounts counts = waitForPayloadBytes(1_448_000);
         long headerBytes = counts.wireBytes() - counts.payloadBytes();
-        assertThat(headerBytes).isBetween(52_000L, 62_000L);
+        assertThat(headerBytes).isBetween(70_000L, 83_500L);
         assertThat(shaper.getByteCounts(FROM_NORTH.reverse())).isEqualTo(new ByteCounts(0, headerBytes / 2));
         assertThat(shaper.getByteCounts(FROM_EAST)).isEqualTo(new ByteCounts(0, 0));
     }
@@ -76,8 +76,8 @@ class ShaperTest {
     void lossAddsRetransmissionsAndKeepsTheStreamIntact() throws Exception {
         setShape(UNSHAPED.withRoundTrip(Duration.ofMillis(4)).withLoss(0.2));
         transferAndVerify(List.of(FROM_NORTH), 14_480_000);
-        // 10,000 packets of 1,500 bytes need 1 / (1 - 0.2) transmissions each.
-        assertThat(waitForPayloadBytes(14_480_000).wireBytes()).isBetween(18_200_000L, 19_400_000L);
+        // 10,000 frames of 1,518 bytes need 1 / (1 - 0.2) transmissions each.
+        assertThat(waitForPayloadBytes(14_480_000).wireBytes()).isBetween(18_420_000L, 19_630_000L);
     }
 
     @Test

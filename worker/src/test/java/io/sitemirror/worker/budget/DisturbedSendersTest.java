@@ -110,8 +110,8 @@ class DisturbedSendersTest {
         }
 
         assertThat(link.inboundWire.getPeakRate()).isLessThanOrEqualTo(BUDGET);
-        // The headers add 52 bytes to 1,448.
-        double limitSeconds = senders.size() * BACKLOG_BYTES / (BUDGET * 1448.0 / 1500 - senders.size() * LIVE_RATE);
+        // The headers add 70 bytes to 1,448.
+        double limitSeconds = senders.size() * BACKLOG_BYTES / (BUDGET * 1448.0 / 1518 - senders.size() * LIVE_RATE);
         return (link.simulation.getNanoTime() - startNanos) / 1e9 / limitSeconds;
     }
 

@@ -1,17 +1,20 @@
 package io.sitemirror.worker.link.pacing;
 
-/** The size of TCP traffic in IP packets at an MTU of 1500 bytes, with IPv4 and TCP timestamps. */
+/** The size of TCP traffic in Ethernet frames at an MTU of 1500 bytes, with IPv4 and TCP timestamps. */
 public final class WireSize {
-    /** The IP and TCP headers of one packet. */
-    public static final int HEADER_SIZE = 20 + 32;
+    /** A frame's header and checksum. The preamble and the gap between frames belong to the physical layer. */
+    private static final int ETHERNET_OVERHEAD = 14 + 4;
+
+    /** The Ethernet, IP and TCP headers of one packet. */
+    public static final int HEADER_SIZE = ETHERNET_OVERHEAD + 20 + 32;
 
     static final int SEGMENT_SIZE = 1448;
     static final int PACKET_SIZE = SEGMENT_SIZE + HEADER_SIZE;
 
-    private static final int IPV6_HEADER_SIZE = 40 + 32;
+    private static final int IPV6_HEADER_SIZE = ETHERNET_OVERHEAD + 40 + 32;
 
     /** Leaves the smallest MTU that IPv6 permits. */
-    private static final int MAX_TUNNEL_OVERHEAD = PACKET_SIZE - 1280;
+    private static final int MAX_TUNNEL_OVERHEAD = 1500 - 1280;
 
     private WireSize() {}
 

@@ -23,6 +23,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class SocketGateTest {
     private static final int TCP_MAXSEG = 2;
     private static final int TIMESTAMP_OPTION_SIZE = 12;
+    private static final int ETHERNET_OVERHEAD = 18;
     private static final int PACKET_COUNT = 1_000;
 
     private final EventLoopGroup group = new MultiThreadIoEventLoopGroup(1, Sockets.createIoHandlerFactory());
@@ -65,7 +66,8 @@ class SocketGateTest {
             }
         }
 
+        long frameBytes = PACKET_COUNT * (packetSize + ETHERNET_OVERHEAD);
         // The upper bound allows for partly filled and retransmitted packets.
-        assertThat(chargedBytes.get()).as(path).isBetween(PACKET_COUNT * packetSize, PACKET_COUNT * packetSize * 5 / 4);
+        assertThat(chargedBytes.get()).as(path).isBetween(frameBytes, PACKET_COUNT * packetSize * 5 / 4);
     }
 }
