@@ -2,6 +2,7 @@ package io.sitemirror.worker.preflight;
 
 import io.sitemirror.worker.config.LinkConfig;
 import io.sitemirror.worker.config.Risk;
+import io.sitemirror.worker.link.pacing.BudgetSplit;
 import io.sitemirror.worker.status.SiteStatus;
 import java.time.Duration;
 import java.util.HashMap;
@@ -18,7 +19,7 @@ import org.apache.kafka.common.config.TopicConfig;
 final class LoadCheck {
     private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(3);
 
-    /** Above this share of a budget, recovery takes more than four times as long as the outage. */
+    /** Above this share of a budget's leasable rate, recovery takes more than four times as long as the outage. */
     private static final double MAX_BUDGET_SHARE = 0.8;
 
     private final Map<TopicPartition, Double> bytesPerSecond = new HashMap<>();
@@ -123,15 +124,15 @@ final class LoadCheck {
                         .sum();
     }
 
-    private void checkBudget(String link, double bitsPerSecond, long budgetBitsPerSecond, String basis) {
-        double share = bitsPerSecond / budgetBitsPerSecond;
+    void checkBudget(String link, double bitsPerSecond, long budgetBitsPerSecond, String basis) {
+        double share = bitsPerSecond / 8 / BudgetSplit.getLeasableRate(budgetBitsPerSecond / 8);
         String message = String.format(
                 Locale.ROOT,
                 "This site's load on link %s is %.1f Mbit/s %s, %.0f%% of the budget.",
                 link,
                 bitsPerSecond / 1e6,
                 basis,
-                100 * share);
+                100 * bitsPerSecond / budgetBitsPerSecond);
         if (share > MAX_BUDGET_SHARE) {
             findings.addWarning(
                     "budget",

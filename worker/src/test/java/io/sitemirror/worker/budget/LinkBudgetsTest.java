@@ -61,6 +61,19 @@ class LinkBudgetsTest {
         assertThat(link.measureUtilization(link.inboundWire, ofSeconds(1))).isGreaterThan(0.95);
     }
 
+    /** The leases cover 62.5% of this budget, and the reserves 25%. */
+    @Test
+    void backlogsWithALeaseAlsoUseTheirReserves() {
+        link = new SimulatedLink(1, 1, ofMillis(90));
+        link.config.set(SimulatedLink.createConfig("4Mbit"));
+        link.workers.forEach(worker -> worker.data.startBacklog());
+
+        link.simulation.advanceTime(ofSeconds(30));
+
+        assertThat(link.inboundWire.getRecentRate(ofSeconds(10))).isGreaterThan(0.78 * 500_000);
+        assertThat(link.inboundWire.getPeakRate()).isLessThanOrEqualTo(500_000);
+    }
+
     /** Each worker last saw itself as its site's only member, and the reserves are a quarter of this budget. */
     @Test
     void evictedWorkersThatKeepRunningStayWithinASmallBudget() {

@@ -16,6 +16,9 @@ final class Allowance {
     private static final double MAX_OVERDRAFT_SECONDS = 0.15;
     private static final double MAX_DEBT_SECONDS = 0.5;
 
+    /** The part of the reserve that records may use while the lease exceeds it. Other traffic then overtakes them within the lease. */
+    private static final double LEASED_RESERVE_FRACTION = 0.7;
+
     /** Bounds the rate at which a sender catches up, because a path's capacity may be little above the budget. */
     private static final double PEAK_RATE_FACTOR = 1.5;
 
@@ -162,6 +165,8 @@ final class Allowance {
     }
 
     private long getReserveBytes(Priority priority) {
-        return Math.max(0, (long) (reserveSize * priority.getReserveFraction()) - reserveUse.getSum());
+        double fraction =
+                Math.max(priority.getReserveFraction(), getRate() >= reserveSize ? LEASED_RESERVE_FRACTION : 0);
+        return Math.max(0, (long) (reserveSize * fraction) - reserveUse.getSum());
     }
 }

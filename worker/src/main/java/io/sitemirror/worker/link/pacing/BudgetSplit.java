@@ -16,8 +16,12 @@ public final class BudgetSplit {
 
     /** Returns the limit for the sum of all leases. */
     public static long getLeasableRate(LinkConfig link) {
-        long budget = link.budget().toBytesPerSecond();
-        long reserve = getTotalReserve(link);
+        return getLeasableRate(link.budget().toBytesPerSecond());
+    }
+
+    /** Returns the limit for the sum of all leases of a link with {@code budget} bytes per second. */
+    public static long getLeasableRate(long budget) {
+        long reserve = getTotalReserve(budget);
         // Reserves are divided among the assigned workers, so a starting or evicted worker adds to their sum.
         return Math.min((long) (budget * USABLE_FRACTION), budget - reserve / 2) - reserve;
     }
@@ -25,11 +29,10 @@ public final class BudgetSplit {
     /** Returns what each of the {@code workerCount} workers of {@code site} may send without a lease. */
     static long getWorkerReserve(LinkConfig link, String site, int workerCount) {
         int siteCount = link.site().equals(site) ? 1 : link.peers().size();
-        return getTotalReserve(link) / siteCount / workerCount;
+        return getTotalReserve(link.budget().toBytesPerSecond()) / siteCount / workerCount;
     }
 
-    private static long getTotalReserve(LinkConfig link) {
-        long budget = link.budget().toBytesPerSecond();
+    private static long getTotalReserve(long budget) {
         return Math.max(budget / 100, Math.min(MIN_TOTAL_RESERVE, budget / 4));
     }
 }
