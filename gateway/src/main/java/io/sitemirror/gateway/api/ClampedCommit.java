@@ -5,7 +5,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The position of a commit beyond a copy, which is stored as a lower offset. It is that commit's metadata, unless the client
+ * The position of a commit beyond a copy or in a log without a leader, which is stored as a lower offset. It is that commit's metadata, unless the client
  * has its own: {@code sitemirror/v1/SITE/OFFSET/POSITION}. Any later commit replaces it.
  *
  * @param offset the stored offset at {@code site}. With any other, a tool or a translation has copied the metadata.

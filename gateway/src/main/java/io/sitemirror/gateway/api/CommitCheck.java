@@ -18,6 +18,8 @@ final class CommitCheck {
     /** What becomes of one partition's commit. */
     enum Action {
         STORE,
+        /** The broker's offset is stored again, with the position as a {@link ClampedCommit}. */
+        CLAMP,
         /** It is acknowledged without being stored, which can only cause repeats. */
         DEFER,
         /** It passes records that the group has not received. Its consumer is rewound, and it counts as deferred. */
@@ -96,14 +98,6 @@ final class CommitCheck {
                                 log.getLeaderEpoch(),
                                 true,
                                 decision.confirmed()));
-    }
-
-    /** Decides about a position without a lookup. It succeeds unstored only if it is unchanged, or advances an unmirrored topic. */
-    static Decision decideUnlocated(PartitionLog log, long position, StartResolver.Start start) {
-        return UnreadableStarts.isUnreadable(log, start.facts())
-                        && (start.facts().getExcluded() ? position >= start.position() : position == start.position())
-                ? DEFERRED
-                : new Decision(Action.RETRY, -1, -1, false, false);
     }
 
     /**

@@ -70,6 +70,11 @@ final class OffsetCommitHandler {
             this.result = result;
             this.lookup = lookup;
         }
+
+        boolean hasMetadata() {
+            return request.committedMetadata() != null
+                    && !request.committedMetadata().isEmpty();
+        }
     }
 
     private final SessionContext context;
@@ -237,14 +242,15 @@ final class OffsetCommitHandler {
                                 stored);
                         List<CompletableFuture<Decision>> decisions = unchecked.stream()
                                 .map(commit -> requireNonNull(starts.get(commit.log))
-                                        .thenCompose(start -> decideCommit(commit, start)))
+                                        .thenCompose(start -> decideCommit(commit, start, stored)))
                                 .toList();
                         return context.awaitAll(decisions).thenCompose(unused -> applyDecisions(unchecked, decisions));
                     });
         }
 
         /** Runs on any thread. */
-        private CompletableFuture<Decision> decideCommit(PartitionCommit commit, StartResolver.Start start) {
+        private CompletableFuture<Decision> decideCommit(
+                PartitionCommit commit, StartResolver.Start start, StartResolver.Commits stored) {
             String clientId = request.header().clientId();
             long position = commit.request.committedOffset();
             SessionPositions.Entry previous = commit.previous;
@@ -257,14 +263,18 @@ final class OffsetCommitHandler {
             if (failure instanceof AmbiguousPositionException) {
                 return completedFuture(check.returnToStart(committer, commit.log, position, start));
             }
+            if (previous == null && !isMember() && !start.facts().getLocal() && commit.log.isCopy()) {
+                commit.prefetchedEpochStart = commit.log.getProvenance().getLatestEpochStart();
+            }
             if (failure != null || UnreadableStarts.isUnreadable(commit.log, start.facts())) {
-                return completedFuture(CommitCheck.decideUnlocated(commit.log, position, start));
+                int storedEpoch = requireNonNull(stored.partitions()
+                                .get(commit.log.getPartition().topicPartition()))
+                        .committedLeaderEpoch();
+                return UnreadableCommits.decideCommit(
+                        committer, commit.log, position, start, storedEpoch, commit.hasMetadata());
             }
             if (position == CommitCheck.LOG_END) {
                 return check.decideReset(clientId, commit.log, start);
-            }
-            if (previous == null && !isMember() && !start.facts().getLocal() && commit.log.isCopy()) {
-                commit.prefetchedEpochStart = commit.log.getProvenance().getLatestEpochStart();
             }
             return check.decideFirst(committer, commit.log, position, commit.lookup.join(), start);
         }
@@ -298,7 +308,7 @@ final class OffsetCommitHandler {
                 commit.decision = decision;
                 switch (decision.action()) {
                     case RETRY -> {}
-                    case STORE -> stored.add(commit);
+                    case STORE, CLAMP -> stored.add(commit);
                     case DEFER -> commit.result.setErrorCode(Errors.NONE.code());
                     case REWIND -> {
                         commit.result.setErrorCode(Errors.NONE.code());
@@ -363,12 +373,13 @@ final class OffsetCommitHandler {
         }
 
         private @Nullable String selectMetadata(PartitionCommit commit, Decision decision) {
-            String metadata = commit.request.committedMetadata();
-            return commit.lookup.join().kind() == LocalPosition.Kind.BEYOND && (metadata == null || metadata.isEmpty())
+            boolean beyond = !commit.lookup.isCompletedExceptionally()
+                    && commit.lookup.join().kind() == LocalPosition.Kind.BEYOND;
+            return (beyond || decision.action() == Action.CLAMP) && !commit.hasMetadata()
                     ? new ClampedCommit(
                                     context.route().activeSite(), decision.offset(), commit.request.committedOffset())
                             .toMetadata()
-                    : metadata;
+                    : commit.request.committedMetadata();
         }
 
         private void reportUnreadRecords(PartitionCommit commit, String consequence) {

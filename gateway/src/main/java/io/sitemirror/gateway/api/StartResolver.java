@@ -253,7 +253,8 @@ final class StartResolver {
         }
         String pendingCause = findPendingCause(committedOffset, facts);
         if (log.getLeaderId() < 0 && (committedOffset >= 0 || pendingCause != null)) {
-            return UnreadableStarts.resolveLeaderlessStart(log, commit, facts, pendingCause == null);
+            return UnreadableStarts.resolveLeaderlessStart(
+                    log, commit, facts, pendingCause == null, findClampedPosition(commit, facts));
         }
         if (pendingCause != null) {
             return failedFuture(new KafkaException("Its position is not current: " + pendingCause));

@@ -35,28 +35,51 @@ final class UnreadableStarts {
     /**
      * A position in origin coordinates needs no lookup. Like one from another site, it is checked for unread records at the
      * first commit after the leader's return.
+     *
+     * @param clampedPosition that of the commit's {@link ClampedCommit}, or negative
      */
     static CompletableFuture<Start> resolveLeaderlessStart(
+            PartitionLog log,
+            OffsetFetchResponsePartition commit,
+            PartitionStart facts,
+            boolean current,
+            long clampedPosition) {
+        return findLeaderlessPosition(log, commit, facts, current).thenApply(position -> {
+            // Only a lookup shows whether a copy has unread records between two leader epochs.
+            boolean unclamps = current && (!log.isCopy() || VirtualOffsets.isSameEpoch(position, clampedPosition));
+            return createUnlocatedStart(unclamps ? Math.max(position, clampedPosition) : position, commit, facts);
+        });
+    }
+
+    private static CompletableFuture<Long> findLeaderlessPosition(
             PartitionLog log, OffsetFetchResponsePartition commit, PartitionStart facts, boolean current) {
         long offset = commit.committedOffset();
-        OriginPosition origin;
-        if (current && facts.getLocal() && !log.isCopy() && commit.committedLeaderEpoch() >= 0) {
-            origin = new OriginPosition(log.getPartition().topicId(), commit.committedLeaderEpoch(), offset);
-        } else {
-            origin = facts.hasCheckpoint() ? HistoryCodec.decodePosition(facts.getCheckpoint()) : null;
-        }
-        if (origin == null ? offset <= 0 : origin.offset() == 0) {
-            return completedFuture(createUnlocatedStart(VirtualOffsets.BEGINNING, commit, facts));
+        boolean ownCommit = current && facts.getLocal() && !log.isCopy();
+        OriginPosition checkpoint = facts.hasCheckpoint() && !(ownCommit && commit.committedLeaderEpoch() >= 0)
+                ? HistoryCodec.decodePosition(facts.getCheckpoint())
+                : null;
+        if (checkpoint == null ? offset <= 0 : checkpoint.offset() == 0) {
+            return completedFuture(VirtualOffsets.BEGINNING);
         }
         return log.getProvenance().refresh(Provenance.Currency.KNOWN).thenApply(unused -> {
+            OriginPosition origin = checkpoint == null && ownCommit ? locateOriginCommit(log, commit) : checkpoint;
             long position = origin == null || origin.leaderEpoch() < 0
                     ? NO_POSITION
                     : log.findPosition(Math.max(0, offset), origin);
             if (position < 0) {
                 throw new KafkaException("It has no leader, and the workers know no checkpoint for offset " + offset);
             }
-            return createUnlocatedStart(position, commit, facts);
+            return position;
         });
+    }
+
+    private static OriginPosition locateOriginCommit(PartitionLog log, OffsetFetchResponsePartition commit) {
+        return new OriginPosition(
+                log.getPartition().topicId(),
+                commit.committedLeaderEpoch() >= 0
+                        ? commit.committedLeaderEpoch()
+                        : log.getProvenance().findEpochBefore(commit.committedOffset()),
+                commit.committedOffset());
     }
 
     private static Start createUnlocatedStart(

@@ -43,6 +43,13 @@ public interface Provenance {
     /** Returns the incarnation that an origin's next record gets, if it has {@code leaderEpoch} and {@code offset}. */
     int predictIncarnation(int leaderEpoch, long offset);
 
+    /** Returns the leader epoch of an origin's record before {@code offset} according to its stored history, or -1. */
+    int findEpochBefore(long offset);
+
+    /** Returns an origin's coordinates of {@code position} according to its stored history, or null if that does not show them. */
+    @Nullable
+    OriginPosition decodePosition(long position);
+
     /** Returns the position at which the latest leader epoch starts that any site is known to have served, or 0. */
     long getLatestEpochStart();
 

@@ -14,6 +14,7 @@ import io.sitemirror.worker.proto.LogDescription;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
 
 /** One answer of the workers about a local partition, from which its records are numbered. Immutable. */
 final class LogNumbering {
@@ -60,6 +61,35 @@ final class LogNumbering {
         return head == null || !head.topicId().equals(topicId) || head.leaderEpoch() < leaderEpoch
                 ? Provenance.UNKNOWN_INCARNATION
                 : incarnations.findIncarnation(topicId, leaderEpoch, offset, history::getHeadId);
+    }
+
+    int findEpochBefore(Uuid topicId, long offset) {
+        HistoryEntry head = history.getHead();
+        return head == null || !head.topicId().equals(topicId)
+                ? OriginPosition.UNKNOWN_EPOCH
+                : history.findChainPosition(head.id(), topicId, offset).leaderEpoch();
+    }
+
+    /** A position in a lost tail gets the offset at which that was replaced. */
+    @Nullable
+    OriginPosition decodePosition(Uuid topicId, long position) {
+        long endOffset = Long.MAX_VALUE;
+        for (int index = history.chain().size() - 1; index >= 0; index--) {
+            HistoryEntry entry = history.chain().get(index);
+            int incarnation =
+                    incarnations.findIncarnation(topicId, entry.leaderEpoch(), entry.startOffset(), entry::id);
+            if (!entry.topicId().equals(topicId)
+                    || !VirtualOffsets.isEncodable(incarnation, entry.leaderEpoch(), entry.startOffset())) {
+                return null;
+            }
+            long start = VirtualOffsets.encodeOffset(incarnation, entry.leaderEpoch(), entry.startOffset());
+            if (position >= start && VirtualOffsets.isSameEpoch(position, start)) {
+                return new OriginPosition(
+                        topicId, entry.leaderEpoch(), Math.min(endOffset, entry.startOffset() + position - start));
+            }
+            endOffset = entry.startOffset();
+        }
+        return null;
     }
 
     int predictOriginIncarnation(Uuid topicId, int leaderEpoch, long offset) {

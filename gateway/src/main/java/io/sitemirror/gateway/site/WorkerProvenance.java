@@ -112,6 +112,18 @@ final class WorkerProvenance implements Provenance {
     }
 
     @Override
+    public int findEpochBefore(long offset) {
+        LogNumbering known = numbering;
+        return known == null ? OriginPosition.UNKNOWN_EPOCH : known.findEpochBefore(partition.topicId(), offset);
+    }
+
+    @Override
+    public @Nullable OriginPosition decodePosition(long position) {
+        LogNumbering known = numbering;
+        return known == null ? null : known.decodePosition(partition.topicId(), position);
+    }
+
+    @Override
     public long getLatestEpochStart() {
         return witnessed.getEntries().stream()
                 .filter(entry ->

@@ -1,5 +1,6 @@
 package io.sitemirror.gateway.api;
 
+import static io.sitemirror.gateway.api.SimulatedSite.COPY_PARTITION;
 import static io.sitemirror.gateway.api.SimulatedSite.ORIGIN_PARTITION;
 import static io.sitemirror.gateway.testing.SimulatedLog.toPosition;
 import static io.sitemirror.testing.KnownBug.expectFailure;
@@ -9,6 +10,7 @@ import io.sitemirror.client.OriginPosition;
 import io.sitemirror.gateway.numbering.VirtualOffsets;
 import io.sitemirror.gateway.testing.SimulatedLog;
 import io.sitemirror.worker.history.HistoryCodec;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,17 +53,55 @@ class PartitionIsolationTest extends GroupScenario {
         site.storeOriginOffset(4, 0);
         removeLeader();
 
-        Errors error = commitAsMember(ORIGIN_PARTITION, toPosition(5));
+        assertThat(commitAsMember(ORIGIN_PARTITION, toPosition(5))).isEqualTo(Errors.NONE);
+        assertThat(site.getOriginOffset()).isEqualTo(5);
+        assertThat(site.commits.get(SimulatedSite.LOCAL_ORIGIN).committedLeaderEpoch())
+                .isZero();
+    }
 
-        expectFailure("gateway-one-partition-blocks-consumer", "COORDINATOR_LOAD_IN_PROGRESS", () -> {
-            assertThat(error).isEqualTo(Errors.NONE);
-            assertThat(site.getOriginOffset()).isEqualTo(5);
-        });
+    @Test
+    void groupGetsBackItsAdvanceInALeaderlessCopy() throws Exception {
+        removeCopyLeader();
+
+        assertThat(commitAsMember(COPY_PARTITION, toPosition(107))).isEqualTo(Errors.NONE);
+        assertThat(site.getCopyOffset()).isEqualTo(4);
+        reconnect();
+        assertThat(fetchPosition()).isEqualTo(toPosition(107));
+
+        site.copyLeaderId = SimulatedSite.BROKER_ID;
+        site.refreshMetadata();
+        assertThat(fetchPosition()).isEqualTo(toPosition(107));
+        commitAsMember(COPY_PARTITION, toPosition(107));
+        assertThat(site.getCopyOffset()).isEqualTo(7);
+    }
+
+    /** The copy can hold a lost tail before that position. */
+    @Test
+    void movedConsumerStoresNoLaterLeaderEpochInALeaderlessCopy() throws Exception {
+        removeCopyLeader();
+        site.startEditor = site.startEditor.andThen(start -> start.setLocal(false));
+
+        assertThat(commitPosition(VirtualOffsets.encodeOffset(0, 1, 107)))
+                .isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+        assertThat(fetchPosition()).isEqualTo(toPosition(104));
+    }
+
+    @Test
+    void advanceWithMetadataInALeaderlessCopyIsStored() throws Exception {
+        removeCopyLeader();
+        OffsetCommitRequestData request = SampleRequests.createCommit(COPY_PARTITION, toPosition(107));
+        request.topics().get(0).partitions().get(0).setCommittedMetadata("batch 7");
+        Errors error = sendCommit(request);
+
+        expectFailure(
+                "gateway-one-partition-blocks-consumer",
+                "COORDINATOR_LOAD_IN_PROGRESS",
+                () -> assertThat(error).isEqualTo(Errors.NONE));
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void onlyAnUnchangedCommitInALeaderlessPartitionSucceeds(boolean queries) throws Exception {
+    void unchangedCommitInALeaderlessPartitionSucceedsAndARewindWaits(boolean queries) throws Exception {
         site.storeOriginOffset(4, 0);
         removeLeader();
         if (queries) {
@@ -70,7 +110,6 @@ class PartitionIsolationTest extends GroupScenario {
 
         assertThat(commitAsMember(ORIGIN_PARTITION, toPosition(4))).isEqualTo(Errors.NONE);
         assertThat(commitAsMember(ORIGIN_PARTITION, toPosition(3))).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
-        assertThat(commitAsMember(ORIGIN_PARTITION, toPosition(5))).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
         assertThat(site.getOriginOffset()).isEqualTo(4);
     }
 
@@ -105,16 +144,33 @@ class PartitionIsolationTest extends GroupScenario {
     }
 
     @Test
-    void leaderlessPartitionWithoutALeaderEpochOrCheckpointHasAStart() {
+    void leaderlessPartitionWithoutALeaderEpochOrCheckpointHasAStart() throws Exception {
         site.storeOriginOffset(4, -1);
         removeLeader();
+
+        assertThat(fetchCommit(ORIGIN_PARTITION).committedOffset()).isEqualTo(toPosition(4));
+    }
+
+    /** The group is not mirrored. */
+    @Test
+    void leaderlessCopyWithoutACheckpointHasAStart() {
+        removeCopyLeader();
+        site.startEditor = start -> start.setLocal(true);
 
         expectFailure(
                 "gateway-one-partition-blocks-consumer",
                 "error",
-                () -> assertThat(fetchCommit(ORIGIN_PARTITION).errorCode())
+                () -> assertThat(fetchCommit(COPY_PARTITION).errorCode())
                         .as("error")
                         .isZero());
+    }
+
+    private void removeCopyLeader() {
+        site.storeCopyOffset(4);
+        site.startEditor = start -> start.setLocal(true)
+                .setCheckpoint(HistoryCodec.encodePosition(new OriginPosition(SimulatedLog.getTopicId(0), 0, 104)));
+        site.copyLeaderId = -1;
+        site.refreshMetadata();
     }
 
     private void removeLeader() {

@@ -134,6 +134,9 @@ final class SimulatedSite implements BrokerChannel, Workers, LogAccess {
     /** The leader of the origin partition, or -1. */
     int originLeaderId = BROKER_ID;
 
+    /** The leader of the copy, or -1. */
+    int copyLeaderId = BROKER_ID;
+
     /** Whether the workers mirror the origin. Otherwise, no lookup in it succeeds. */
     boolean originMirrored = true;
 
@@ -305,7 +308,7 @@ final class SimulatedSite implements BrokerChannel, Workers, LogAccess {
 
     @Override
     public CompletableFuture<Long> fetchStartOffset(PartitionLog log) {
-        return !log.isCopy() && (originLeaderId < 0 || !originMirrored)
+        return log.getLeaderId() < 0 || (!log.isCopy() && !originMirrored)
                 ? failedFuture(new KafkaException(log + " is not readable"))
                 : getLog(log.getPartition().topic()).fetchStartOffset(log);
     }
@@ -404,7 +407,7 @@ final class SimulatedSite implements BrokerChannel, Workers, LogAccess {
                 topic.setTopicId(getTopicIds().get(name))
                         .partitions()
                         .add(new MetadataResponsePartition()
-                                .setLeaderId(name.equals("orders") ? originLeaderId : BROKER_ID)
+                                .setLeaderId(name.equals("orders") ? originLeaderId : copyLeaderId)
                                 .setLeaderEpoch(getLog(name).openLog().getLeaderEpoch()));
             } else {
                 topic.setErrorCode(Errors.UNKNOWN_TOPIC_OR_PARTITION.code());

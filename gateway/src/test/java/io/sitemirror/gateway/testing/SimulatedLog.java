@@ -52,6 +52,7 @@ public final class SimulatedLog implements LogAccess, Provenance {
     private long startOffset;
     private long endOffset;
     private int leaderEpoch;
+    private int originIncarnation;
     private int readBytes = 300;
     private int readCount;
     private LocalPrefix prefix = LocalPrefix.NONE;
@@ -106,6 +107,11 @@ public final class SimulatedLog implements LogAccess, Provenance {
 
     public void electLeader() {
         leaderEpoch++;
+    }
+
+    /** Makes an empty origin the successor of a topic that had records. */
+    public void addFormerTopic() {
+        originIncarnation++;
     }
 
     public void deleteRecords(long offset) {
@@ -260,7 +266,22 @@ public final class SimulatedLog implements LogAccess, Provenance {
 
     @Override
     public int predictIncarnation(int epoch, long offset) {
-        return 0;
+        return originIncarnation;
+    }
+
+    @Override
+    public int findEpochBefore(long offset) {
+        return batches.stream()
+                .filter(batch -> batch.endOffset() >= offset)
+                .mapToInt(Batch::epoch)
+                .findFirst()
+                .orElse(leaderEpoch);
+    }
+
+    @Override
+    public OriginPosition decodePosition(long position) {
+        long offset = position - VirtualOffsets.encodeOffset(0, leaderEpoch, 0);
+        return VirtualOffsets.isSameEpoch(offset, 0) ? new OriginPosition(getTopicId(0), leaderEpoch, offset) : null;
     }
 
     @Override
@@ -270,7 +291,7 @@ public final class SimulatedLog implements LogAccess, Provenance {
                 .mapToLong(Entry::virtualOffset)
                 .filter(offset -> VirtualOffsets.isSameEpoch(offset, last))
                 .min()
-                .orElse(VirtualOffsets.BEGINNING);
+                .orElse(originIncarnation == 0 ? VirtualOffsets.BEGINNING : toPosition(0));
     }
 
     @Override

@@ -223,6 +223,22 @@ class GatewayStartTest extends PositionScenario {
     }
 
     @Test
+    void describesTheSitesOwnCheckpointInAConflict() {
+        configureGroups("max-overlap: 6s");
+        query.setDescribesCheckpoints(true);
+        north.joinGroup(GROUP, List.of(ORIGIN));
+        harbor.joinGroup(GROUP, List.of(ORIGIN));
+        for (int round = 1; round <= 7; round++) {
+            harbor.commitPosition(GROUP, ORIGIN, 200 + round);
+            north.commitPosition(GROUP, ORIGIN, 500 + round);
+            mesh.advanceSeconds(2);
+        }
+
+        assertThat(harbor.getProblemKinds()).contains("position_conflict");
+        assertThat(fetchStart().getCheckpoint().getOffset()).isEqualTo(207);
+    }
+
+    @Test
     void tellsAnAdvancingTranslationFromARewind() {
         harbor.joinGroup(GROUP, List.of(ORIGIN));
         mesh.advanceSeconds(1);

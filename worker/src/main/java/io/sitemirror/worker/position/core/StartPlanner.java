@@ -72,11 +72,18 @@ public final class StartPlanner {
                 : new Committed(selector.isOwnCommit(translation.checkpoint()), false);
     }
 
-    /** Returns the furthest current checkpoint, or null if only a lookup in the log can choose among them. */
+    /**
+     * Returns the furthest current checkpoint, or null if only a lookup in the log can choose among them. In a conflict it is
+     * this site's own commit.
+     */
     public static @Nullable OriginPosition findCheckpoint(Group group, Position position) {
         Selection selection = Selection.of(position.listVersions(), group.settings);
         List<Checkpoint> checkpoints = position.listCheckpoints(selection.winners());
-        if (checkpoints.isEmpty() || selection.isIndependent()) {
+        if (selection.isIndependent()) {
+            Checkpoint own = position.findConvertedCheckpoint(group.settings.site());
+            return own != null && checkpoints.contains(own) ? own.progress().position() : null;
+        }
+        if (checkpoints.isEmpty()) {
             return null;
         }
         Checkpoint furthest = Collections.max(
