@@ -6,8 +6,12 @@ Fixed. **Found by** a review of the code, and by an independent test of the gate
 
 **Cause.** Only `earliest` had the special case for offset 0, and no fetch advances a position in an empty log.
 
-**Fix.** Both bounds of offset 0 are position 0, and so is a commit there in the first incarnation. In a later one, the commit keeps its number, because 0 would repeat the former topic at another site.
+**Fix.** Both bounds of an empty origin, a group's start and a commit there are one position. It is 0 in the first incarnation, and that of the next record in a later one.
+For a consumer that has run through the recreation, the bounds are its own position, because nothing advances that.
 
-**Test.** `PositionEquivalenceTest.boundsAndCommitOfAnEmptyOriginAreEqual`.
+**A regression of the first fix,** found by an independent model's test: both bounds were always 0, so a `latest` consumer that started in a recreated, empty partition received the former topic's records after a switch.
+Advancing it by an empty batch was rejected, because by its source kafka-python 2.0.2 throws on one.
 
-**Cost.** A `latest` consumer that starts in a recreated, still empty partition and then moves can receive the former topic's records.
+**Test.** `PositionEquivalenceTest.boundsAndCommitOfAnEmptyOriginAreEqual`, `boundsAndStartOfAnEmptyRecreatedOriginFollowTheFormerTopic` and `consumerThatRunsThroughARecreationIsAtTheEndOfTheEmptyOrigin`.
+
+**Cost.** A bound at offset 0 of an origin needs a lookup of its end, and a worker if it is empty and has had records.

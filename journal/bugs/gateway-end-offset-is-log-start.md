@@ -1,6 +1,6 @@
 # After an out-of-range error, `endOffsets` and `seekToEnd` give the log start
 
-Open. A fix exists for the Java client, but is not built. **Found by** an independent test that replayed bug reports of other projects.
+Fixed for Java 3.7 and newer; open for other clients. **Found by** an independent test that replayed bug reports of other projects.
 
 **Symptom.** A Java consumer with `auto.offset.reset=none` gets `OffsetOutOfRangeException`. Until it fetches in range, `endOffsets` returns the log start, and `seekToEnd` repeats the retained records.
 
@@ -13,7 +13,7 @@ Open. A fix exists for the Java client, but is not built. **Found by** an indepe
 | `none` | Its handler calls `endOffsets` and `seekToEnd`, and it polls. | The log end |
 | `latest` | Its loop calls `endOffsets` to measure its lag, and the next `poll` resets it. | The log start |
 
-The gateway gives the answer that repeats. None of these alternatives was built:
+Other clients get the answer that repeats. None of these alternatives was built:
 
 | Option | Why not |
 |---|---|
@@ -24,20 +24,24 @@ The gateway gives the answer that repeats. None of these alternatives was built:
 | Count the lookups, or measure their delay | The `latest` consumer above matches any count and delay. |
 | Signal a truncation (KIP-320) to position 0 | It needs leader epochs, which the gateway hides. KafkaJS and librdkafka 2.0.2 ignore it. |
 
-**The claim that no fix exists was wrong.** It also held that a position has no leader epoch after `seek`. An independent model's review gave it one, from a mock broker with the records 50 to 99:
+**The claim that no fix exists was wrong.** An independent model's review showed with a mock broker that a truncation works, and that an empty batch gives a position the leader epoch which that needs.
 
-1. Answer the fetch of the deleted offset 10 with an empty batch at that offset, which has leader epoch 1.
-2. Answer the next fetch with `NOT_LEADER_OR_FOLLOWER`, and name leader epoch 2 in the metadata.
-3. Answer `OffsetForLeaderEpoch` with offset 0, and serve that offset from the log start.
+**Fix** (`TruncationSignals`). A Java consumer's fetch of a deleted position is refused with a new leader epoch in the response (KIP-951), so metadata keeps hiding epochs. Its validation names the offset before the position.
+A consumer with `none` throws `LogTruncationException`. Any other fetches at that offset, and gets an empty batch that ends at the log start. No lookup gets a false answer, and a change of the gateway or site between the steps skips nothing.
 
-| Consumer of kafka-clients 4.4.0, with either `group.protocol` | Result |
+| Rejected | Reason |
 |---|---|
-| `latest`, with `endOffsets` after every `poll` | All 50 records, and always the end 100 |
-| `none`, with `endOffsets` and `seekToEnd` in its handler | `LogTruncationException`, which is an `OffsetOutOfRangeException`; the end 100; no record |
+| Truncate to position 0 | An automatic commit or a switch in between would repeat the whole partition. |
+| Always give the epoch by an empty batch, as the review did | It advances the position. A consumer that stays at its exception would pass one record after a failback. Batches and deleted commits now have epoch 0, so this remains only after a `seek`. |
+| Advance to a marked position that encodes the deleted one | Handlers compare the exception's offset with the bounds, and an older gateway would wait there. |
+| Tie a signal to one instance of the log | The first build did. A cached batch can begin below the log start, the broker's refusal replaces that instance, and real consumers looped without end. |
 
-No lookup gets a false answer. The empty batch advances the position by one, so the exception names that offset, and a position directly before the log start needs another step.
-Clients without KIP-320 would keep the present answer. Other Java releases, a switch between the steps and the effect of such epochs on other partitions were not tried.
+With the records 50 to 99 and position 10, kafka-clients 3.7.2, 3.9.1, 4.2.2 and 4.4.0 ran each policy, after a `seek` and from a commit, and 4.x with both group protocols. Each called `endOffsets` after every `poll`.
+All 36 always got the end 100. `latest` and `earliest` received 50 records, and `none` one exception and no record after `seekToEnd`.
 
-**Extent.** One partition, until the consumer fetches in range or disconnects, and at most one other connection of its client ID.
+**Still open.** Other clients, a `seek` to the last deleted offset, and a position that a restore has replaced get the earlier answer: in one partition, until the consumer fetches in range or disconnects, and on at most one other connection of its client ID.
 
-**Test.** `DeletedPositionTest.endOffsetsAfterAnOutOfRangeErrorIsTheLogEnd`, which is expected to fail.
+**Test.** `TruncationSignalsTest`, and `GatewayDifferentialIT`, which compares the end after each exception. `DeletedPositionTest.endOffsetsAfterAnOutOfRangeErrorIsTheLogEnd` is expected to fail.
+
+**Cost.** A Java consumer's records have the leader epoch 0 instead of none, and it logs a truncation. Its OffsetFetch costs a batched lookup of the log starts. A reset takes three round trips instead of two, or seven after a `seek`.
+The exception then names the offset after the sought one, and a consumer that ignores it and moves to a site that retains the record passes that record. A consumer that stays at its position throws again only after its `request.timeout.ms`.

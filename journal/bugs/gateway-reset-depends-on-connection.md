@@ -10,7 +10,7 @@ Fixed within one gateway, and for KafkaJS across gateways. **Found by** an indep
 |---|---|---|
 | KafkaJS | It commits -1. The workers record the log end for that, and OffsetFetch waited for ever for the two to agree. | If the position is deleted, the log start is stored instead, without a leader epoch. Any other -1 is answered with the workers' offset, once a listing of all offsets shows that it is no deletion. |
 | franz-go | It asks on another connection. | One other connection of the client ID gets the log start while the fetch is out of range. More would let a stuck consumer mislead all clients with a default ID. |
-| Sarama | It compares its offset with the bounds, and never fetches there. | A classic member's OffsetFetch notes a deleted start, and one connection of its client ID then gets the log start. |
+| Sarama | It compares its offset with the bounds, and never fetches there. | A classic member's OffsetFetch notes a deleted start, and one connection of its client ID gets the log start when it repeats its lookup of both bounds. |
 
 Sarama 1.22.1 received 0 of 50 retained records before the fix, and all after it, in one run each. franz-go was not run; the tests send its requests. Both still skip if the two requests reach different gateways, as does any client whose gateway or site changes between them.
 Storing each such reset at all sites, as `PendingResets` does, was not built: a consumer that exits on the error would change `latest` for its client ID for a day.
@@ -22,4 +22,8 @@ Storing each such reset at all sites, as `PendingResets` does, was not built: a 
 **A regression of the fix,** found by an independent model's test: after `committed()`, a running member got the log start as the end.
 A member that has already started on its connection and fetches in range is now left alone (`DeletedPositionTest.runningMemberThatLooksAtItsDeletedCommitGetsTheLogEnd`).
 That at first included an earlier generation. A further independent test showed that a Sarama member which kept its partition in a rebalance then skipped all 50 retained records.
-JoinGroup now ends each start (`memberThatKeepsItsPartitionInARebalanceGetsTheLogStart` failed before). A cooperative member's first `committed()` after a rebalance therefore still gives the log start as the end.
+JoinGroup now ends each start (`memberThatKeepsItsPartitionInARebalanceGetsTheLogStart` failed before).
+
+**A third regression,** found by an independent model's test: the first lookup of `latest` took the log start, and any fetch removed the note. Of two groups with Sarama's default client ID, the current one repeated the log and the lagging one skipped it.
+Sarama looks up the end and the start, and repeats that only to reset. Only that repetition now takes the note, and only a fetch at the noted position removes it (`memberOfAnotherGroupLeavesTheLogStartToTheOneThatResets`).
+`endOffsets` after `committed()` is therefore right for a cooperative member too.

@@ -6,13 +6,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.sitemirror.gateway.transport.Reply;
 import io.sitemirror.gateway.transport.Request;
 import io.sitemirror.gateway.transport.RequestHandler;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.AuthenticationException;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
@@ -25,6 +23,7 @@ import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslHandshakeRequestData;
@@ -37,6 +36,7 @@ public final class ClientSession implements RequestHandler {
     private final SessionPositions positions = new SessionPositions();
     private final SessionContext context;
     private final MetadataHandler metadata;
+    private final TruncationSignals truncations;
     private final FetchHandler fetches;
     private final ListOffsetsHandler offsetLists;
     private final OffsetCommitHandler commits;
@@ -52,12 +52,13 @@ public final class ClientSession implements RequestHandler {
         authenticated = !requiresSasl;
         metadata = new MetadataHandler(context);
         TopicAccess access = new TopicAccess(metadata);
-        Set<TopicPartition> outOfRangePartitions = new HashSet<>();
-        fetches = new FetchHandler(context, access, outOfRangePartitions);
-        offsetLists = new ListOffsetsHandler(context, access, outOfRangePartitions);
+        PolicyResets resets = new PolicyResets();
+        truncations = new TruncationSignals(context);
+        fetches = new FetchHandler(context, access, resets, truncations);
+        offsetLists = new ListOffsetsHandler(context, access, resets);
         Handover handover = new Handover(context);
         commits = new OffsetCommitHandler(context, metadata, access, positions, handover);
-        offsetFetches = new OffsetFetchHandler(context, access, positions, handover);
+        offsetFetches = new OffsetFetchHandler(context, access, positions, handover, truncations);
         classicGroups = new ClassicGroupHandler(context, handover);
         consumerGroups = new ConsumerGroupHandler(context, metadata, handover);
         produces = new ProduceHandler(context);
@@ -68,7 +69,10 @@ public final class ClientSession implements RequestHandler {
     public CompletableFuture<Reply> handleRequest(Request request) {
         ApiKeys api = request.getApi();
         if (api == ApiKeys.API_VERSIONS) {
-            return SupportedApis.listVersions(context, request);
+            if (request.body() instanceof ApiVersionsRequestData client) {
+                truncations.recordClient(client);
+            }
+            return SupportedApis.listVersions(context, request, truncations.isSupported());
         }
         if (authenticated || api == ApiKeys.SASL_HANDSHAKE || api == ApiKeys.SASL_AUTHENTICATE) {
             return dispatchRequest(request);
@@ -132,6 +136,7 @@ public final class ClientSession implements RequestHandler {
             case METADATA -> metadata.fetchMetadata(request, (MetadataRequestData) body);
             case FIND_COORDINATOR -> metadata.findCoordinator(request, (FindCoordinatorRequestData) body);
             case LIST_OFFSETS -> offsetLists.listOffsets(request, (ListOffsetsRequestData) body);
+            case OFFSET_FOR_LEADER_EPOCH -> truncations.validatePositions((OffsetForLeaderEpochRequestData) body);
             case OFFSET_COMMIT -> commits.commitOffsets(request, (OffsetCommitRequestData) body);
             case OFFSET_FETCH -> offsetFetches.fetchOffsets(request, (OffsetFetchRequestData) body);
             case JOIN_GROUP -> {

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.sitemirror.gateway.log.FetchCursor;
 import io.sitemirror.gateway.log.FetchedPartition;
 import io.sitemirror.gateway.log.PartitionLog;
+import io.sitemirror.gateway.log.RecordBatches;
 import io.sitemirror.gateway.log.ResponseLimit;
 import io.sitemirror.gateway.log.UnmappedRecordException;
 import io.sitemirror.gateway.numbering.VirtualOffsets;
@@ -18,7 +19,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
@@ -46,7 +46,8 @@ final class FetchHandler {
     private static final int LOOKUP_WAIT_MS = 50;
 
     /** A requested partition that exists at this broker. */
-    private record Read(Progress progress, PartitionReader reader, FetchPartition request, FetchedPartition result)
+    private record Read(
+            String topic, Progress progress, PartitionReader reader, FetchPartition request, FetchedPartition result)
             implements LocalFetchRequest.Partition {
         @Override
         public PartitionLog getLog() {
@@ -84,13 +85,14 @@ final class FetchHandler {
     private final Map<TopicPartition, Progress> progressByPartition = new HashMap<>();
     private final SessionContext context;
     private final TopicAccess access;
-    private final Set<TopicPartition> outOfRangePartitions;
+    private final PolicyResets resets;
+    private final TruncationSignals truncations;
     private long fetchCount;
     private boolean closed;
 
-    /** {@code outOfRangePartitions} gets the local partitions whose reset on this connection must pass no record. */
-    FetchHandler(SessionContext context, TopicAccess access, Set<TopicPartition> outOfRangePartitions) {
-        this.outOfRangePartitions = outOfRangePartitions;
+    FetchHandler(SessionContext context, TopicAccess access, PolicyResets resets, TruncationSignals truncations) {
+        this.resets = resets;
+        this.truncations = truncations;
         this.context = context;
         this.access = access;
     }
@@ -183,7 +185,7 @@ final class FetchHandler {
                 context.site()
                         .resets()
                         .recordSeek(clientId, new TopicPartition(topic, partition.partition()), position);
-                context.site().clientPositions().removeDeletedStarts(clientId, key);
+                context.site().clientPositions().removeDeletedStart(clientId, key, position);
                 if (progress == null) {
                     progress = new Progress(
                             clientId,
@@ -199,10 +201,11 @@ final class FetchHandler {
                     && context.site()
                             .resets()
                             .prepareReset(clientId, new TopicPartition(topic, partition.partition()), rewindPosition)) {
-                outOfRangePartitions.add(key);
+                resets.recordOutOfRange(key);
                 setError(result, Errors.OFFSET_OUT_OF_RANGE);
-            } else if (progress.reader.isAt(log, position)) {
-                reads.add(new Read(progress, progress.reader, partition, result));
+            } else if (!truncations.continueSignal(topic, log, partition, result)
+                    && progress.reader.isAt(log, position)) {
+                reads.add(new Read(topic, progress, progress.reader, partition, result));
             } else {
                 shortenWait();
             }
@@ -211,20 +214,12 @@ final class FetchHandler {
         private CompletableFuture<Reply> sendLocalRequest() {
             for (Read read : reads) {
                 FetchCursor cursor = read.reader().findCursor();
-                TopicIdPartition local = read.getLog().getPartition();
-                if (cursor != null && !outOfRangePartitions.isEmpty()) {
-                    outOfRangePartitions.remove(local.topicPartition());
+                if (cursor != null) {
+                    resets.recordFetchInRange(read.getLog().getPartition().topicPartition());
                 }
                 boolean outOfRange = read.reader().isOutOfRange();
-                read.progress().run.setOutOfRange(outOfRange);
-                if (outOfRange) {
-                    // Earlier fetches at the position do not show that it is from this log's history.
-                    outOfRangePartitions.add(local.topicPartition());
-                    context.site()
-                            .clientPositions()
-                            .recordOutOfRange(request.header().clientId(), local.topicPartition());
-                    setError(read.result(), Errors.OFFSET_OUT_OF_RANGE);
-                } else if (cursor == null) {
+                read.progress().run.setOutOfRange(outOfRange && answerOutOfRange(read));
+                if (cursor == null) {
                     shortenWait();
                 } else if (read.progress().sentFetchNumber != number) {
                     read.progress().sentFetchNumber = number;
@@ -247,6 +242,20 @@ final class FetchHandler {
                             LocalFetchRequest.VERSION,
                             request.header().clientId())
                     .thenApply(this::convertResponse);
+        }
+
+        /** Returns whether the consumer is left to its reset policy. */
+        private boolean answerOutOfRange(Read read) {
+            TopicPartition local = read.getLog().getPartition().topicPartition();
+            // Earlier fetches at the position do not show that it is from this log's history.
+            context.site().clientPositions().recordOutOfRange(request.header().clientId(), local);
+            if (read.reader().isDeleted()
+                    && truncations.startSignal(read.topic(), read.getLog(), read.request(), read.result())) {
+                return false;
+            }
+            resets.recordOutOfRange(local);
+            setError(read.result(), Errors.OFFSET_OUT_OF_RANGE);
+            return true;
         }
 
         private Reply convertResponse(BrokerChannel.Response response) {
@@ -309,6 +318,9 @@ final class FetchHandler {
             } else if (cursor != null && log.isValid()) {
                 try {
                     cursor.rewritePartition(local, read.result(), limit);
+                    if (truncations.isSupported()) {
+                        RecordBatches.setLeaderEpochs(read.result().records, TruncationSignals.LEADER_EPOCH);
+                    }
                     read.reader().markDelivered();
                     read.progress().run.advanceTo(cursor.getPosition());
                 } catch (UnmappedRecordException e) {

@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
@@ -37,11 +36,10 @@ final class ListOffsetsHandler {
 
     private final SessionContext context;
     private final TopicAccess access;
-    private final Set<TopicPartition> outOfRangePartitions;
+    private final PolicyResets resets;
 
-    /** See {@link FetchHandler} for {@code outOfRangePartitions}. */
-    ListOffsetsHandler(SessionContext context, TopicAccess access, Set<TopicPartition> outOfRangePartitions) {
-        this.outOfRangePartitions = outOfRangePartitions;
+    ListOffsetsHandler(SessionContext context, TopicAccess access, PolicyResets resets) {
+        this.resets = resets;
         this.context = context;
         this.access = access;
     }
@@ -120,8 +118,7 @@ final class ListOffsetsHandler {
     private @Nullable Long findResetPosition(
             Request request, String topic, ListOffsetsPartition partition, @Nullable PartitionLog log) {
         boolean applies = partition.timestamp() == ListOffsetsRequest.LATEST_TIMESTAMP
-                || (log != null
-                        && outOfRangePartitions.contains(log.getPartition().topicPartition()));
+                || (log != null && resets.isOutOfRange(log.getPartition().topicPartition()));
         return applies
                 ? context.site()
                         .resets()
@@ -135,15 +132,19 @@ final class ListOffsetsHandler {
      * consumer continues at the log start, to which the workers also raise a translation.
      */
     private long selectTimestamp(String clientId, PartitionLog log, long timestamp) {
+        TopicPartition partition = log.getPartition().topicPartition();
+        if (timestamp == ListOffsetsRequest.EARLIEST_TIMESTAMP) {
+            resets.recordStartLookup(partition);
+        }
         if (timestamp != ListOffsetsRequest.LATEST_TIMESTAMP) {
             return timestamp;
         }
         ClientPositions positions = context.site().clientPositions();
-        TopicPartition partition = log.getPartition().topicPartition();
-        if (!outOfRangePartitions.contains(partition) && positions.takeDeletedStart(clientId, partition)) {
-            outOfRangePartitions.add(partition);
+        if (resets.hasListedBounds(partition) && positions.takeDeletedStart(clientId, partition)) {
+            resets.recordOutOfRange(partition);
         }
-        return outOfRangePartitions.contains(partition) || positions.claimReset(clientId, partition, this)
+        resets.recordEndLookup(partition);
+        return resets.isOutOfRange(partition) || positions.claimReset(clientId, partition, this)
                 ? ListOffsetsRequest.EARLIEST_TIMESTAMP
                 : timestamp;
     }
@@ -166,6 +167,17 @@ final class ListOffsetsHandler {
         return context.awaitAll(conversions);
     }
 
+    /** No fetch advances a consumer in an empty log, so both bounds are equal, and not above its position. */
+    private CompletableFuture<Long> findZeroPosition(Query query) {
+        long fetchPosition = context.site()
+                .clientPositions()
+                .findLowestPosition(query.clientId(), query.log().getPartition().topicPartition());
+        return context.site()
+                .lookup()
+                .findZeroPosition(query.log())
+                .thenApply(position -> Math.min(position, fetchPosition));
+    }
+
     private CompletableFuture<?> convertOffset(Query query, ListOffsetsPartitionResponse local) {
         long minPosition = query.timestamp() == ListOffsetsRequest.LATEST_TIMESTAMP
                 ? context.site()
@@ -173,9 +185,8 @@ final class ListOffsetsHandler {
                         .findCheckpoint(
                                 query.clientId(), query.log().getPartition().topicPartition())
                 : VirtualOffsets.BEGINNING;
-        // No fetch would advance a consumer from one bound of an empty log to a higher one.
         CompletableFuture<Long> lookup = isBound(query.timestamp()) && local.offset() == 0
-                ? completedFuture(VirtualOffsets.BEGINNING)
+                ? findZeroPosition(query)
                 : context.site().lookup().findPosition(query.log(), local.offset());
         return lookup.whenComplete((position, failure) -> {
             if (failure != null) {

@@ -36,8 +36,15 @@ final class OffsetFetchHandler {
     private final StartResolver resolver;
     private final SessionPositions positions;
     private final Handover handover;
+    private final TruncationSignals truncations;
 
-    OffsetFetchHandler(SessionContext context, TopicAccess access, SessionPositions positions, Handover handover) {
+    OffsetFetchHandler(
+            SessionContext context,
+            TopicAccess access,
+            SessionPositions positions,
+            Handover handover,
+            TruncationSignals truncations) {
+        this.truncations = truncations;
         this.context = context;
         this.access = access;
         this.positions = positions;
@@ -144,29 +151,33 @@ final class OffsetFetchHandler {
                             }
                         }
                         logs.forEach((partition, log) -> {
+                            StartResolver.Start start =
+                                    requireNonNull(starts.get(log)).join();
                             CompletableFuture<Long> logStart = logStarts.get(log);
-                            if (logStart != null && !isReading(partition, log)) {
-                                recordDeletedStart(
-                                        log, requireNonNull(starts.get(log)).join(), logStart.join());
+                            boolean deleted = logStart != null && isDeleted(start, logStart.join());
+                            if (deleted && !truncations.isSupported() && !isReading(partition, log)) {
+                                recordDeletedStart(log, start);
                             }
+                            results.put(
+                                    partition,
+                                    acceptStart(partition, log, start)
+                                            .setCommittedLeaderEpoch(
+                                                    deleted && truncations.isSupported()
+                                                            ? TruncationSignals.LEADER_EPOCH
+                                                            : -1));
                         });
-                        logs.forEach((partition, log) -> results.put(
-                                partition,
-                                acceptStart(
-                                        partition,
-                                        log,
-                                        requireNonNull(starts.get(log)).join())));
                         return completedFuture(
                                 createResponse(partitions, partition -> requireNonNull(results.get(partition)))
                                         .setThrottleTimeMs(commits.throttleTimeMs()));
                     });
         }
 
-        /** Only a member is certain to fetch or reset next. An observer of the group must get the log end. */
+        /** Of the other clients, only a member is certain to fetch or reset next. An observer of the group must get the log end. */
         private Map<PartitionLog, CompletableFuture<Long>> findLogStarts(
                 Collection<PartitionLog> logs, StartResolver.Commits commits) {
             Map<PartitionLog, CompletableFuture<Long>> logStarts = new HashMap<>();
-            for (PartitionLog log : handover.hasClassicMember(body.groupId()) ? logs : List.<PartitionLog>of()) {
+            boolean needed = truncations.isSupported() || handover.hasClassicMember(body.groupId());
+            for (PartitionLog log : needed ? logs : List.<PartitionLog>of()) {
                 if (requireNonNull(commits.partitions().get(log.getPartition().topicPartition()))
                                 .committedOffset()
                         >= 0) {
@@ -188,15 +199,11 @@ final class OffsetFetchHandler {
         }
 
         /** Sarama resets a position below the log start without fetching there. */
-        private void recordDeletedStart(PartitionLog log, StartResolver.Start start, long logStartOffset) {
-            if (start.localPosition() > VirtualOffsets.BEGINNING
-                    && start.position() == start.localPosition()
-                    && start.localOffset() < logStartOffset) {
-                context.site()
-                        .clientPositions()
-                        .recordDeletedStart(
-                                request.header().clientId(), log.getPartition().topicPartition());
-            }
+        private void recordDeletedStart(PartitionLog log, StartResolver.Start start) {
+            context.site()
+                    .clientPositions()
+                    .recordDeletedStart(
+                            request.header().clientId(), log.getPartition().topicPartition(), start.position());
         }
 
         private CompletableFuture<StartResolver.Start> replaceResetPolicy(
@@ -216,7 +223,7 @@ final class OffsetFetchHandler {
         private OffsetFetchResponsePartition acceptStart(
                 TopicPartition partition, PartitionLog log, StartResolver.Start start) {
             long position = start.position();
-            // ListOffsets gives BEGINNING for both bounds of an empty origin, also in a later incarnation.
+            // The bounds of an empty origin can be the lower position of a consumer with this client ID.
             boolean atFirstOffset = start.localOffset() == 0 && position > VirtualOffsets.BEGINNING && !log.isCopy();
             if (start.localPosition() >= 0 && (position > start.localPosition() || atFirstOffset)) {
                 context.site()
@@ -252,6 +259,12 @@ final class OffsetFetchHandler {
             return createResponse(requestedPartitions, partition -> createError(error))
                     .setErrorCode(error.code());
         }
+    }
+
+    private static boolean isDeleted(StartResolver.Start start, long logStartOffset) {
+        return start.localPosition() > VirtualOffsets.BEGINNING
+                && start.position() == start.localPosition()
+                && start.localOffset() < logStartOffset;
     }
 
     private static OffsetFetchResponsePartition createError(Errors error) {

@@ -13,8 +13,14 @@ public interface OffsetLookup {
     /** Returns the position of a consumer whose next offset is {@code localOffset}, which must not exceed the log's end. */
     CompletableFuture<Long> findPosition(PartitionLog log, long localOffset);
 
-    /** Returns the position of the log start, which is {@code BEGINNING} until records have been deleted. */
+    /** Returns the position of the log start. */
     CompletableFuture<Long> findStartPosition(PartitionLog log);
+
+    /**
+     * Returns the position of offset 0 as a bound of the log. It is {@code BEGINNING}, except in a recreated origin that is still
+     * empty. There it is also the end, and must follow the former topic's records, which copies hold.
+     */
+    CompletableFuture<Long> findZeroPosition(PartitionLog log);
 
     /**
      * Returns the position of a committed offset, which may be from a lost tail or a deleted topic.

@@ -46,8 +46,17 @@ public final class SearchingLookup implements OffsetLookup {
     @Override
     public CompletableFuture<Long> findStartPosition(PartitionLog log) {
         return access.fetchStartOffset(log)
-                .thenCompose(
-                        offset -> offset == 0 ? completedFuture(VirtualOffsets.BEGINNING) : findPosition(log, offset));
+                .thenCompose(offset -> offset == 0 ? findZeroPosition(log) : findPosition(log, offset));
+    }
+
+    @Override
+    public CompletableFuture<Long> findZeroPosition(PartitionLog log) {
+        // A partition that has never had a record needs no worker.
+        return log.isCopy() || log.getProvenance().getLatestEpochStart() == VirtualOffsets.BEGINNING
+                ? completedFuture(VirtualOffsets.BEGINNING)
+                : access.fetchHighWatermark(log)
+                        .thenCompose(
+                                end -> end == 0 ? findPosition(log, 0) : completedFuture(VirtualOffsets.BEGINNING));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.sitemirror.gateway.site;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -7,6 +8,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What links the requests of one client ID across its connections to the active site. Fetch and ListOffsets name no group.
@@ -17,6 +19,7 @@ public final class ClientPositions {
     public static final long UNKNOWN_START = Long.MAX_VALUE;
 
     private static final int MAX_ENTRY_COUNT = 1_000_000;
+    private static final int MAX_DELETED_START_COUNT = 1_000;
 
     /** A hash keeps the entry of a long client ID small. A collision has the effect of a shared ID. */
     private record Key(int clientIdHash, TopicPartition partition) {
@@ -27,7 +30,7 @@ public final class ClientPositions {
 
     private final Map<Key, List<FetchRun>> runs = new ConcurrentHashMap<>();
     private final Set<Key> outOfRangeKeys = ConcurrentHashMap.newKeySet();
-    private final Map<Key, Integer> deletedStartCounts = new ConcurrentHashMap<>();
+    private final Map<Key, List<Long>> deletedStarts = new ConcurrentHashMap<>();
     private final Map<Key, Long> checkpoints = new ConcurrentHashMap<>();
 
     /** Records where a connection has begun to fetch. It must call {@link #removeRun} when it closes. */
@@ -53,6 +56,14 @@ public final class ClientPositions {
         return findRuns(clientId, partition, position)
                 .mapToLong(FetchRun::getStartPosition)
                 .max()
+                .orElse(UNKNOWN_START);
+    }
+
+    /** Returns the lowest position that an open connection has reached, or {@link #UNKNOWN_START}. */
+    public long findLowestPosition(String clientId, TopicPartition partition) {
+        return runs.getOrDefault(new Key(clientId, partition), List.of()).stream()
+                .mapToLong(FetchRun::getEndPosition)
+                .min()
                 .orElse(UNKNOWN_START);
     }
 
@@ -94,26 +105,32 @@ public final class ClientPositions {
     }
 
     /** Records that OffsetFetch has given a member a position below the log start, which it may reset without a fetch. */
-    public void recordDeletedStart(String clientId, TopicPartition partition) {
-        if (deletedStartCounts.size() >= MAX_ENTRY_COUNT) {
-            deletedStartCounts.clear();
+    public void recordDeletedStart(String clientId, TopicPartition partition, long position) {
+        if (deletedStarts.size() >= MAX_ENTRY_COUNT) {
+            deletedStarts.clear();
         }
-        deletedStartCounts.merge(new Key(clientId, partition), 1, Integer::sum);
+        deletedStarts.merge(
+                new Key(clientId, partition),
+                List.of(position),
+                (known, added) -> Stream.concat(added.stream(), known.stream())
+                        .limit(MAX_DELETED_START_COUNT)
+                        .toList());
     }
 
     /** Removes one such record, and returns whether it existed. */
     public boolean takeDeletedStart(String clientId, TopicPartition partition) {
         AtomicBoolean found = new AtomicBoolean();
-        deletedStartCounts.computeIfPresent(new Key(clientId, partition), (key, count) -> {
+        deletedStarts.computeIfPresent(new Key(clientId, partition), (key, known) -> {
             found.set(true);
-            return count == 1 ? null : count - 1;
+            return removeElement(known, known.size() - 1);
         });
         return found.get();
     }
 
-    /** Removes all such records, because the client has begun to fetch. */
-    public void removeDeletedStarts(String clientId, TopicPartition partition) {
-        deletedStartCounts.remove(new Key(clientId, partition));
+    /** Removes one such record of {@code position}, because a member has begun to fetch there. */
+    public void removeDeletedStart(String clientId, TopicPartition partition, long position) {
+        deletedStarts.computeIfPresent(
+                new Key(clientId, partition), (key, known) -> removeElement(known, known.indexOf(position)));
     }
 
     /** Records that OffsetFetch has given the client a position beyond its group's committed offset. */
@@ -127,6 +144,15 @@ public final class ClientPositions {
     /** Returns the highest such position, or 0. */
     public long findCheckpoint(String clientId, TopicPartition partition) {
         return checkpoints.getOrDefault(new Key(clientId, partition), 0L);
+    }
+
+    /** Returns null instead of an empty list. {@code index} is -1 for no element. */
+    private static @Nullable List<Long> removeElement(List<Long> positions, int index) {
+        List<Long> result = new ArrayList<>(positions);
+        if (index >= 0) {
+            result.remove(index);
+        }
+        return result.isEmpty() ? null : result;
     }
 
     private Stream<FetchRun> findRuns(String clientId, TopicPartition partition, long position) {

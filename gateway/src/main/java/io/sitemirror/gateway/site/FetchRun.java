@@ -59,6 +59,10 @@ public final class FetchRun {
         return startPosition;
     }
 
+    long getEndPosition() {
+        return endPosition;
+    }
+
     boolean includes(long position) {
         return startPosition <= position && position <= endPosition;
     }

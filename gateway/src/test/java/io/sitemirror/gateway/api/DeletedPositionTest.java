@@ -6,6 +6,7 @@ import static io.sitemirror.gateway.testing.SimulatedLog.toPosition;
 import static io.sitemirror.testing.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
@@ -54,6 +55,7 @@ class DeletedPositionTest extends GroupScenario {
         callSession(session, new HeartbeatRequestData().setGroupId("billing").setMemberId("member"), 3);
         fetchCommit(ORIGIN_PARTITION);
         reconnect();
+        listBounds();
         assertThat(listLatestOffset()).isEqualTo(LOG_START);
         assertThat(listLatestOffset()).isEqualTo(LOG_START);
 
@@ -61,14 +63,31 @@ class DeletedPositionTest extends GroupScenario {
         assertThat(listLatestOffset()).isEqualTo(LOG_END);
     }
 
+    /** Both groups have Sarama's default client ID. */
+    @Test
+    void memberOfAnotherGroupLeavesTheLogStartToTheOneThatResets() throws Exception {
+        site.storeOriginOffset(2, 0);
+        callSession(session, new HeartbeatRequestData().setGroupId("billing").setMemberId("member"), 3);
+        fetchCommit(ORIGIN_PARTITION);
+        reconnect();
+        assertThat(listBounds()).containsExactly(LOG_END, LOG_START);
+        fetchRecords(session, LOG_END);
+
+        reconnect();
+        listBounds();
+        assertThat(listLatestOffset()).isEqualTo(LOG_START);
+    }
+
     @Test
     void runningMemberThatLooksAtItsDeletedCommitGetsTheLogEnd() throws Exception {
         site.storeOriginOffset(2, 0);
         callSession(session, new HeartbeatRequestData().setGroupId("billing").setMemberId("member"), 3);
         fetchCommit(ORIGIN_PARTITION);
+        fetchRecords(reader, DELETED);
         fetchRecords(reader, LOG_START);
         fetchCommit(ORIGIN_PARTITION);
 
+        assertThat(listBounds()).containsExactly(LOG_END, LOG_START);
         assertThat(listLatestOffset()).isEqualTo(LOG_END);
     }
 
@@ -87,6 +106,7 @@ class DeletedPositionTest extends GroupScenario {
                         .setProtocolType("consumer"),
                 5);
         fetchCommit(ORIGIN_PARTITION);
+        listBounds();
 
         assertThat(listLatestOffset()).isEqualTo(LOG_START);
     }
@@ -95,6 +115,7 @@ class DeletedPositionTest extends GroupScenario {
     void observerOfAGroupGetsTheLogEnd() throws Exception {
         site.storeOriginOffset(2, 0);
         fetchCommit(ORIGIN_PARTITION);
+        listBounds();
 
         assertThat(listLatestOffset()).isEqualTo(LOG_END);
     }
@@ -121,6 +142,7 @@ class DeletedPositionTest extends GroupScenario {
                 .isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
     }
 
+    /** {@link TruncationSignalsTest} has the clients for which this holds. */
     @Test
     void endOffsetsAfterAnOutOfRangeErrorIsTheLogEnd() throws Exception {
         fetchRecords(session, DELETED);
@@ -141,6 +163,11 @@ class DeletedPositionTest extends GroupScenario {
                 "gateway-reset-depends-on-connection",
                 "reset position",
                 () -> assertThat(listLatestOffset()).as("reset position").isEqualTo(LOG_START));
+    }
+
+    /** Sends Sarama's two lookups. */
+    private List<Long> listBounds() throws Exception {
+        return List.of(listLatestOffset(), listOffset(ORIGIN_PARTITION, ListOffsetsRequest.EARLIEST_TIMESTAMP));
     }
 
     private long listLatestOffset() throws Exception {

@@ -32,6 +32,29 @@ class PositionEquivalenceTest extends GroupScenario {
         assertThat(fetchCommit(ORIGIN_PARTITION).committedOffset()).isEqualTo(earliest);
     }
 
+    /** A copy holds the former topic's records, which a consumer at a lower position would receive after a switch. */
+    @Test
+    void boundsAndStartOfAnEmptyRecreatedOriginFollowTheFormerTopic() throws Exception {
+        site.origin.addFormerTopic();
+        site.group.setRanElsewhere(true);
+        long expected = VirtualOffsets.encodeOffset(1, 0, 0);
+
+        assertThat(listOffset(ORIGIN_PARTITION, ListOffsetsRequest.LATEST_TIMESTAMP))
+                .isEqualTo(expected);
+        assertThat(listOffset(ORIGIN_PARTITION, ListOffsetsRequest.EARLIEST_TIMESTAMP))
+                .isEqualTo(expected);
+        assertThat(fetchCommit(ORIGIN_PARTITION).committedOffset()).isEqualTo(expected);
+    }
+
+    @Test
+    void consumerThatRunsThroughARecreationIsAtTheEndOfTheEmptyOrigin() throws Exception {
+        site.origin.addFormerTopic();
+        SimulatedSite.callSession(session, SampleRequests.createFetch(ORIGIN_PARTITION, toPosition(50)), 12);
+
+        assertThat(listOffset(ORIGIN_PARTITION, ListOffsetsRequest.LATEST_TIMESTAMP))
+                .isEqualTo(toPosition(50));
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void idleCommitInAnEmptyCopyKeepsTheTranslation(boolean queries) throws Exception {
