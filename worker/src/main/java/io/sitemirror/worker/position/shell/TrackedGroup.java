@@ -227,7 +227,8 @@ final class TrackedGroup extends Group {
                 + sumNameBytes(getFacts().patterns())
                 + sumNameBytes(runPatterns);
         for (Map.Entry<String, Subscription> part : subscriptions.entrySet()) {
-            long length = part.getKey().length() + part.getValue().pattern().length();
+            long length =
+                    (long) part.getKey().length() + part.getValue().pattern().length();
             bytes += BYTES_PER_SUBSCRIPTION
                     + length * HeapBudget.BYTES_PER_CHARACTER
                     + sumNameBytes(part.getValue().topics());
