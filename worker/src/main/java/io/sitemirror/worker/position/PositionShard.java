@@ -21,6 +21,7 @@ import io.sitemirror.worker.position.store.ClampedStore;
 import io.sitemirror.worker.position.store.HeapLimitException;
 import io.sitemirror.worker.position.store.StateStore;
 import io.sitemirror.worker.proto.StoredShardProgress;
+import io.sitemirror.worker.runtime.PartitionFaultException;
 import io.sitemirror.worker.runtime.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -266,10 +267,17 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
                 ticks.add(shard.new Tick(running.reader(), running.committer()));
             }
         }
-        scheduler.runInParallel(ticks, Tick::convertCommits);
+        scheduler.runInParallel(ticks, tick -> tick.runStep(tick::convertCommits));
+        ticks.removeIf(Tick::reportFault);
         ticks.forEach(tick -> tick.selectWrites(saturated));
-        scheduler.runInParallel(ticks, tick -> tick.prepareWrites(refreshInterval));
+        scheduler.runInParallel(ticks, tick -> tick.runStep(() -> tick.prepareWrites(refreshInterval)));
+        ticks.removeIf(Tick::reportFault);
         ticks.forEach(Tick::sendWrites);
+    }
+
+    @Override
+    public void failWithFault(RuntimeException fault) {
+        session.fail(PartitionFaultException.logAndWrap(scheduler, id.getOffsetsPartition(), fault));
     }
 
     @Override
@@ -389,10 +397,28 @@ public final class PositionShard implements ShardReader.Listener, ExchangeShard 
         private boolean lookupsDue;
         private boolean transactionDue;
         private ShardEngine.@Nullable PlannedWrites planned;
+        private @Nullable RuntimeException fault;
 
         Tick(ShardReader reader, ShardCommitter committer) {
             this.reader = reader;
             this.committer = committer;
+        }
+
+        /** An exception may depend on a position, and would then end each next owner with all of its shards. */
+        void runStep(Runnable step) {
+            try {
+                step.run();
+            } catch (RuntimeException e) {
+                fault = e;
+            }
+        }
+
+        /** Ends the session if a step has failed, and returns whether one has. */
+        boolean reportFault() {
+            if (fault != null) {
+                failWithFault(fault);
+            }
+            return fault != null;
         }
 
         void convertCommits() {

@@ -25,4 +25,7 @@ public interface ExchangeShard {
     long getOldestUnconvertedNanos();
 
     void startCatchUp();
+
+    /** Ends the shard, whose state {@code fault} may have left partly updated. It is then loaded again. */
+    void failWithFault(RuntimeException fault);
 }

@@ -20,6 +20,7 @@ import io.sitemirror.worker.runtime.Scheduler;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -45,9 +46,9 @@ public final class SiteImporter {
     private static final int MIN_PARALLEL_ROW_COUNT = 8_000;
 
     /** The part of an update that concerns one local shard. */
-    private record ShardUpdate(ExchangeState state, List<ReplicatedGroup> facts, List<CheckpointDecoder.Row> rows) {
+    private record ShardUpdate(ExchangeShard shard, List<ReplicatedGroup> facts, List<CheckpointDecoder.Row> rows) {
         ShardUpdate(ExchangeShard shard) {
-            this(shard.getState(), new ArrayList<>(), new ArrayList<>());
+            this(shard, new ArrayList<>(), new ArrayList<>());
         }
     }
 
@@ -303,16 +304,23 @@ public final class SiteImporter {
                 }
             }
 
+            Map<ExchangeShard, RuntimeException> faults = Collections.synchronizedMap(new LinkedHashMap<>());
             if (allFacts.size() + rows.size() < MIN_PARALLEL_ROW_COUNT) {
-                updates.values().forEach(this::importPart);
+                updates.values().forEach(update -> importPart(update, faults));
             } else {
-                scheduler.runInParallel(List.copyOf(updates.values()), this::importPart);
+                scheduler.runInParallel(List.copyOf(updates.values()), update -> importPart(update, faults));
             }
+            faults.forEach(ExchangeShard::failWithFault);
         }
 
-        private void importPart(ShardUpdate update) {
-            update.facts().forEach(facts -> update.state().importFacts(sourceSite, facts));
-            update.rows().forEach(row -> update.state().importRow(sourceSite, row));
+        private void importPart(ShardUpdate update, Map<ExchangeShard, RuntimeException> faults) {
+            ExchangeState state = update.shard().getState();
+            try {
+                update.facts().forEach(facts -> state.importFacts(sourceSite, facts));
+                update.rows().forEach(row -> state.importRow(sourceSite, row));
+            } catch (RuntimeException fault) {
+                faults.put(update.shard(), fault);
+            }
         }
 
         private void sendPoll() {
@@ -328,10 +336,14 @@ public final class SiteImporter {
                     .build());
         }
 
-        /** Returns the local shard of {@code group}, or null if that or the worker's shard is assigned elsewhere. */
+        /** Returns the local shard of {@code group}, or null if that has ended, or it or the worker's shard is assigned elsewhere. */
         private @Nullable ExchangeShard findTarget(String group) {
             ExchangeShard target = targets.get(ClampedPosition.getGroupPartition(group, targetShardCount));
-            return target != null && ownsShard(ClampedPosition.getGroupPartition(group, owners.size())) ? target : null;
+            return target != null
+                            && target.isRunning()
+                            && ownsShard(ClampedPosition.getGroupPartition(group, owners.size()))
+                    ? target
+                    : null;
         }
 
         private boolean ownsShard(int index) {
