@@ -31,5 +31,5 @@ A regained offset is not refreshed. It would otherwise never expire, because the
 
 ## Limits
 
-- With two unreachable sites, neither is relayed. That matters from four sites on.
+- Two unreachable sites once prevented the relay. A target now asks each site to relay while any other is silent, which `CheckpointRelayTest` shows with a fourth site.
 - Two former limits are [fixed](bugs/last-version-not-relayed.md): a version from the last 3 s, and peers that connect at different times.

@@ -8,6 +8,7 @@ import io.sitemirror.worker.position.query.MoveRequest;
 import io.sitemirror.worker.position.session.ShardId;
 import io.sitemirror.worker.proto.PositionsResponse;
 import io.sitemirror.worker.testing.SimulatedLog;
+import io.sitemirror.worker.testing.TestConfigs;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
 import java.time.Duration;
@@ -134,6 +135,14 @@ class CheckpointRelayTest extends PositionScenario {
         mesh.advanceSeconds(6);
 
         assertPositions(-1, 100, 100);
+    }
+
+    @Test
+    void darkSitesCheckpointsAreRelayedWhileAFourthSiteIsDarkToo() {
+        mesh.config.set(TestConfigs.createSites("north", "east", "harbor", "west"));
+        mesh.advanceSeconds(10);
+
+        darkSitesCheckpointsReachASiteThatWasCutOff();
     }
 
     @Test
