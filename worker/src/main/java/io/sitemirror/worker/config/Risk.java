@@ -11,7 +11,8 @@ public enum Risk {
     COMPACTED_COMMITS,
     WRITABLE_COPIES,
     READABLE_COPIES,
-    SKIPPED_MARKERS;
+    SKIPPED_MARKERS,
+    EXPIRING_TRANSACTIONAL_IDS;
 
     static Risk parse(String text) {
         return Arrays.stream(values())

@@ -61,6 +61,13 @@ final class BrokerSettingsCheck {
                         "broker timeouts",
                         cause,
                         BrokerSettings.TIMEOUTS_FIX));
+        settings.findTakeoverWait()
+                .ifPresent(wait -> findings.addRisk(
+                        Risk.EXPIRING_TRANSACTIONAL_IDS,
+                        topics.config(),
+                        "transactional.id.expiration.ms",
+                        "It is so short that copying can stop for " + wait.toSeconds() + " s after a takeover.",
+                        "Set it to at least five times connections.max.idle.ms."));
         Config brokerConfig = settings.configs().get(0);
         Config offsetsConfig = topics.configs().getOrDefault(GroupRecord.TOPIC, new Config(List.of()));
         checkOffsetsCompaction(brokerConfig, offsetsConfig, topics.config(), findings);

@@ -90,6 +90,17 @@ class SettingsCheckTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"3000000, '', true", "900000, '', false", "900000, expiring-transactional-ids, true"})
+    void failsForAnExpirationThatDelaysTakeovers(String expirationMs, String risk, boolean passed) {
+        BrokerSettings settings = new BrokerSettings(
+                List.of(createConfig(Map.of()), createConfig(Map.of("transactional.id.expiration.ms", expirationMs))));
+
+        BrokerSettingsCheck.run(settings, createTopics("accepted-risks: [compacted-commits, " + risk + "]"), findings);
+
+        assertThat(findings.isPassed()).isEqualTo(passed);
+    }
+
+    @ParameterizedTest
     @CsvSource({"86400000, 600000, true", "60000, 600000, false", "86400000, 7200000, false", "86400000, -1, false"})
     void failsForTimeoutsThatAllowDuplicates(String producerExpirationMs, String idleTimeoutMs, boolean passed) {
         BrokerSettings settings = new BrokerSettings(List.of(

@@ -3,7 +3,9 @@ package io.sitemirror.worker.topic.admin;
 import io.sitemirror.worker.kafka.produce.BrokerTimeouts;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.LongStream;
@@ -80,6 +82,21 @@ public record BrokerSettings(List<Config> configs) {
                 ? Optional.of("A broker's producer.id.expiration.ms of " + expirationMs
                         + " is below the connections.max.idle.ms of " + idleTimeoutMs + consequence)
                 : Optional.empty();
+    }
+
+    /** Returns how long a takeover can wait because a former owner's transactional ID expires too soon, if it can. */
+    public Optional<Duration> findTakeoverWait() {
+        Map<String, Long> values = new HashMap<>();
+        listValues(BrokerTimeouts.ID_EXPIRATION_KEY)
+                .min()
+                .ifPresent(value -> values.put(BrokerTimeouts.ID_EXPIRATION_KEY, value));
+        listValues(BrokerTimeouts.IDLE_TIMEOUT_KEY)
+                .max()
+                .ifPresent(value -> values.put(BrokerTimeouts.IDLE_TIMEOUT_KEY, value));
+        BrokerTimeouts timeouts = BrokerTimeouts.fromConfigs(values);
+        return timeouts.transactionalIdExpiration() == null || timeouts.isTransactionalIdLongLived()
+                ? Optional.empty()
+                : Optional.of(timeouts.getTakeoverWait());
     }
 
     private LongStream listValues(String key) {
