@@ -24,10 +24,16 @@ The group has read part of the replacement at the origin, and starts at a copy t
 From reading, `shortenDeletedTails` takes such a commit for one in the tail, and leaves the tail marked as read. A fix needs a position that says on which side of a gap it is, which changes the checkpoint format, or a lookup for each such commit. Neither was tried.
 `commitAtTheCoordinatesOfTheTailEndKeepsTheDeletedTailUnread` is expected to fail.
 
-## Open: a start at the restored origin's raised log start
+## A start at the restored origin's raised log start
 
 **Found by** history seed 7002622. The scripted case skips the same records on 008ca2e8.
 
-Only East has the lost tail, and stays before it while the group reads the replacement. The origin deletes unread records, and the group starts there and commits the log start without a leader epoch. East then moves to the start of the loss, past its tail.
-The checkpoint has the loss as its only gap, and no history ID, since no retained record precedes it. Presumably East therefore cannot tell that the loss starts in the replacement, whose leader epoch the tail has too. No fix was tried.
-`startAtTheRaisedLogStartOfARestoredOriginKeepsALostTailUnread` is expected to fail.
+Only East has the lost tail, and stays before it while the group reads the replacement. The origin deletes unread records, and the group starts there and commits the log start without a leader epoch. East then moved to the start of the loss, past its tail.
+
+**Cause.** The checkpoint has the loss as its only gap, and no history ID, since no retained record precedes it. `GapSearch` took the start of that loss for a position in the tail, whose leader epoch it has. Only for the commit itself did it check whether the replacement has such a position too.
+
+**Fix.** That check covers the start of every loss, unless a lost tail's gap starts there too.
+
+**Cost.** If such a loss does start in the tail, and the committing copy has not found the restore yet, a move can repeat the tail.
+
+**Test.** `startAtTheRaisedLogStartOfARestoredOriginKeepsALostTailUnread` failed before. The seed passes.

@@ -105,6 +105,20 @@ public record OriginHistory(List<HistoryEntry> chain, List<HistoryEntry> lostEnt
     }
 
     /**
+     * Returns the entries of earlier topics, followed by the chain that ends with {@code id}. A position's gaps name no ID, so
+     * a copy needs the former to see that a leader epoch of such a topic was reused.
+     */
+    public List<HistoryEntry> listChainWithFormerTopics(long id) {
+        List<HistoryEntry> idChain = listChain(id);
+        List<HistoryEntry> entries = new ArrayList<>(lostEntries);
+        entries.removeIf(entry -> idChain.isEmpty()
+                || entry.topicId().equals(idChain.get(0).topicId())
+                || entry.incarnation() >= idChain.get(0).incarnation());
+        entries.addAll(idChain);
+        return entries;
+    }
+
+    /**
      * Returns the entry of the record before {@code endOffset}, which has {@code leaderEpoch}, in the chain that ends
      * with {@code headId}. Returns null if that chain has no such leader epoch.
      */

@@ -214,26 +214,11 @@ class OriginHistoryMoveTest {
                 () -> assertThat(fetchIndex(harbor)).isEqualTo(BACKUP_END_INDEX));
     }
 
-    /** Only East has the tail, the indexes 20 to 39. The commit at the origin's log start has no leader epoch or history ID. */
+    /** The commit at the origin's log start has no leader epoch or history ID. */
     @Test
     void startAtTheRaisedLogStartOfARestoredOriginKeepsALostTailUnread() {
-        restoreReusesEpoch = true;
-        produceRecords(BACKUP_END_INDEX);
-        Runnable restore = commitAndBackUpNorth();
-        Runnable restoreHistories = north.backUpHistories();
+        restoreWithTailOnlyAtEast(() -> {});
         NumberedLog origin = north.findLog(PARTITION);
-        origin.log.electLeader();
-        harbor.feedStalled = true;
-        mesh.advanceSeconds(3);
-        origin.appendRecords(20);
-        mesh.advanceSeconds(10);
-        assertThat(List.of(north, east))
-                .map(site -> site.findLog(PARTITION).getEndIndex())
-                .containsOnly(40);
-        north.stopSite();
-        restoreHistories.run();
-        restore.run();
-        harbor.feedStalled = false;
         origin.appendRecords(55);
         mesh.advanceSeconds(30);
         assertThat(List.of(north, east))
@@ -247,10 +232,34 @@ class OriginHistoryMoveTest {
         north.coordinator.commitOffset(GROUP, origin.partition, new OffsetAndMetadata(origin.toOffset(85)));
         mesh.advanceSeconds(30);
 
-        KnownBug.expectFailure(
-                "raised-start-after-restored-origin",
-                "but was: 70",
-                () -> assertThat(fetchIndex(east)).isEqualTo(BACKUP_END_INDEX));
+        assertThat(fetchIndex(east)).isEqualTo(BACKUP_END_INDEX);
+    }
+
+    /** East gets no record of the replacement, and its checkpoints only after the recreation. */
+    @Test
+    void recreationBeforeACopyHasFoundARestoreKeepsItsLostTailUnread() {
+        restoreWithTailOnlyAtEast(() -> {
+            mesh.isolateSite(east);
+            east.feedStalled = true;
+        });
+        north.findLog(PARTITION).appendRecords(30);
+        mesh.advanceSeconds(30);
+        runConsumer(north, north.findLog(PARTITION).getEndIndex());
+        north.recreateTopic(PARTITION.topic());
+        north.producedTopics.clear();
+        north.findLog(PARTITION).appendRecords(10);
+        mesh.advanceSeconds(30);
+        runConsumer(north, north.findLog(PARTITION).getEndIndex());
+        NumberedLog copy = east.findLog(PARTITION);
+        long tailStartOffset = copy.toOffset(BACKUP_END_INDEX);
+        long tailEndOffset = copy.log.getEndOffset();
+
+        east.feedStalled = false;
+        mesh.restoreAll();
+        mesh.advanceSeconds(30);
+
+        assertThat(copy.log.getEndOffset()).isGreaterThanOrEqualTo(tailEndOffset + 10);
+        assertThat(east.coordinator.fetchOffset(GROUP, copy.partition).offset()).isEqualTo(tailStartOffset);
     }
 
     /** Index 45 of the replacement has the leader epoch and offset of index 25 of the tail. */
@@ -576,6 +585,28 @@ class OriginHistoryMoveTest {
         Runnable restore = commitAndBackUpNorth();
         runConsumer(north, tailEndIndex);
         restore.run();
+    }
+
+    /** The tail has the indexes 20 to 39, and its replacement has the same leader epoch. */
+    private void restoreWithTailOnlyAtEast(Runnable beforeRestore) {
+        restoreReusesEpoch = true;
+        produceRecords(BACKUP_END_INDEX);
+        Runnable restore = commitAndBackUpNorth();
+        Runnable restoreHistories = north.backUpHistories();
+        NumberedLog origin = north.findLog(PARTITION);
+        origin.log.electLeader();
+        harbor.feedStalled = true;
+        mesh.advanceSeconds(3);
+        origin.appendRecords(20);
+        mesh.advanceSeconds(10);
+        assertThat(List.of(north, east))
+                .map(site -> site.findLog(PARTITION).getEndIndex())
+                .containsOnly(40);
+        beforeRestore.run();
+        north.stopSite();
+        restoreHistories.run();
+        restore.run();
+        harbor.feedStalled = false;
     }
 
     /** Returns the task that restores the backup. */

@@ -23,8 +23,8 @@ public final class GapSearch {
     /** The records below this offset are not searched. */
     private final long minOffset;
 
-    /** The commit's position, unless that is known to be in a lost tail. */
-    private final @Nullable OriginPosition unmarkedPosition;
+    /** The commit's position and the starts of its losses, except those that are known to be in a lost tail. */
+    private final List<OriginPosition> unmarkedPositions;
 
     /** By the last position in a lost tail, the first segment that has replaced it and can reuse its coordinates. */
     private final Map<OriginPosition, Integer> replacementIndexes = new HashMap<>();
@@ -32,8 +32,8 @@ public final class GapSearch {
     private long firstOffset = NO_RECORD;
     private boolean pending;
 
-    private GapSearch(CopySearch search, long minOffset, @Nullable OriginPosition unmarkedPosition) {
-        this.unmarkedPosition = unmarkedPosition;
+    private GapSearch(CopySearch search, long minOffset, List<OriginPosition> unmarkedPositions) {
+        this.unmarkedPositions = unmarkedPositions;
         this.minOffset = minOffset;
         this.search = search;
         this.segments = search.map().segments();
@@ -51,8 +51,7 @@ public final class GapSearch {
             OriginPosition position,
             List<OriginGap> gaps,
             long readEndOffset) {
-        GapSearch gapSearch = new GapSearch(
-                search, readEndOffset, OriginGap.findDivergence(position, gaps) == null ? position : null);
+        GapSearch gapSearch = new GapSearch(search, readEndOffset, listUnmarkedPositions(position, gaps));
         int segmentCount = gapSearch.countSegmentsToSearch(position);
         if (gaps.isEmpty() && segmentCount == 0) {
             return translation;
@@ -97,7 +96,7 @@ public final class GapSearch {
                 || translation.offset() <= groupOffset) {
             return translation;
         }
-        GapSearch gapSearch = new GapSearch(search, Math.max(0, groupOffset), position);
+        GapSearch gapSearch = new GapSearch(search, Math.max(0, groupOffset), List.of(position));
         int segmentCount = gapSearch.countSegmentsToSearch(position);
         // Another topic between two segments of this one was lost in a restore, like a tail.
         // A rebuilt origin cannot name the former topic in which the group's offset lies.
@@ -120,7 +119,7 @@ public final class GapSearch {
      */
     public static @Nullable LocalPosition limitToTails(
             CopySearch search, LocalPosition translation, Map<Integer, OriginPosition> readEnds, long minOffset) {
-        GapSearch gapSearch = new GapSearch(search, minOffset, null);
+        GapSearch gapSearch = new GapSearch(search, minOffset, List.of());
         for (Map.Entry<Integer, OriginPosition> readEnd : readEnds.entrySet()) {
             long offset = gapSearch.findUnreadRecord(readEnd.getValue(), readEnd.getKey());
             gapSearch.firstOffset = Math.min(gapSearch.firstOffset, offset);
@@ -137,7 +136,7 @@ public final class GapSearch {
         if (search.map().segments().size() < 2 || translation.offset() == groupOffset) {
             return translation;
         }
-        GapSearch gapSearch = new GapSearch(search, 0, position);
+        GapSearch gapSearch = new GapSearch(search, 0, List.of(position));
         int index = search.findSegmentIndex(position);
         for (int laterIndex = index + 1; index >= 0 && laterIndex < gapSearch.segments.size(); laterIndex++) {
             Segment later = gapSearch.segments.get(laterIndex);
@@ -156,6 +155,24 @@ public final class GapSearch {
             }
         }
         return gapSearch.pending ? null : translation;
+    }
+
+    /** A tail in which a loss starts has a gap of its own, whose start shows how much of it was read. */
+    private static List<OriginPosition> listUnmarkedPositions(OriginPosition position, List<OriginGap> gaps) {
+        if (gaps.isEmpty()) {
+            return List.of(position);
+        }
+        List<OriginPosition> positions = new ArrayList<>();
+        if (OriginGap.findDivergence(position, gaps) == null) {
+            positions.add(position);
+        }
+        gaps.stream()
+                .filter(OriginGap::isRetentionLoss)
+                .map(OriginGap::start)
+                .filter(start -> gaps.stream()
+                        .noneMatch(gap -> gap.isLostTail() && gap.start().equals(start)))
+                .forEach(positions::add);
+        return positions;
     }
 
     /** Returns whether {@code gap} returns to the position at which an earlier one of {@code gaps} left its topic. */
@@ -297,7 +314,7 @@ public final class GapSearch {
 
     /** Returns whether {@code position} follows a record of a segment, as it does if a restored origin reuses its leader epoch. */
     private boolean mayBeInReplacement(OriginPosition position, int segmentIndex) {
-        if (!position.equals(unmarkedPosition) || !hasTopicId(segmentIndex, position.topicId())) {
+        if (!unmarkedPositions.contains(position) || !hasTopicId(segmentIndex, position.topicId())) {
             return false;
         }
         SplitQuery.AtOriginPosition query = search.createQuery(position, segmentIndex);

@@ -264,7 +264,8 @@ final class TableExport implements ShardExport {
                         ? offsets.findHistory(partition)
                         : null;
         if (history != null && history.findEntry(historyId) != null) {
-            encoder.addHistory(historyId, HistoryCodec.encodeEntries(history.listChain(historyId), historyId));
+            encoder.addHistory(
+                    historyId, HistoryCodec.encodeEntries(history.listChainWithFormerTopics(historyId), historyId));
         }
     }
 
