@@ -86,14 +86,15 @@ No kind is clearly more frequent. The later builds' skips, lost rewinds and fals
 | Seed | History | On 008ca2e8 |
 |---|---|---|
 | History 180 | [A log starts at the offset of a lost tail's last record](bugs/raised-start-after-restored-origin.md). Fixed. | A scripted case skips the same records. |
-| History 7002622 | [A start at a restored origin's raised log start](bugs/raised-start-after-restored-origin.md). Open. | A scripted case skips the same records. |
-| History 7004938 | A restored origin is recreated before a copy has found its lost tail. That copy passes the tail. Open, without a test or a cause. | Seed 7001462 has the same history and skip. |
+| History 7002622 | [A start at a restored origin's raised log start](bugs/raised-start-after-restored-origin.md). Fixed later. | A scripted case skips the same records. |
+| History 7004938 | A restored origin is recreated before a copy has found its lost tail. That copy passes the tail. [Fixed later](bugs/recreation-hides-restore.md). | Seed 7001462 has the same history and skip. |
 | 7006714 | A reset is above its own site's offset, and one record below another site's commit of 0.3 s before. The further commit wins, and `failover` succeeds. No unprocessed record is passed. | **Unknown.** A scripted case keeps the reset on both builds. |
 | 7020899, with `REWIND` | A second reset at Harbor, 0.5 s after the group has started below it at East, is lost during faults. East's run continues, and `failover` succeeds. | **Unknown.** A scripted case keeps the reset on both builds. |
 | 7000096 | A rewind's export waits for a broker's failover, and is applied 0.5 s after the oracle's limit. | Not compared |
 | 7021571, with `REWIND` | A site gets an earlier and lower reset 2 s after the oracle's limit. | Not compared |
 
-The other two skips of 008ca2e8, history seeds 7000570 and 7003446, also follow a restore. Nothing is known to have fixed them.
+The other two skips of 008ca2e8, history seeds 7000570 and 7003446, also follow a restore. Nothing is known to have fixed them, and those seeds have other histories since.
+The two lost resets were [traced later](bugs/ambiguous-histories.md).
 Seeds 1542, 1689, 2318, 2417, 2469 and 3976 fail at b9e2e492, with repeats or delays only. They were not traced.
 
 ## What remains

@@ -10,6 +10,8 @@ Each row has a twin that leaves the same records in `__consumer_offsets` and nee
 | An `assign()` job without leader epochs makes one of its first four commits at a site, which is then cut off | All sites return to that commit | An operator resets the group there and corrects the reset | The twin would skip its replay |
 | Independent jobs share a group ID and take turns | One skips what the other read | A group that moves back and forth | The twin is the product's purpose |
 | A paused `assign()` consumer commits over a translated rewind | The rewind is lost | A new consumer starts on the rewind and catches up before its first commit | The twin is the usual replay of a short topic, and would replay after every stop |
+| An `assign()` consumer without leader epochs stops. Within 7 s, Kafka's tool resets the group there to a higher offset, below another site's new commit (seed 7006714). | The reset is lost, and `failover` succeeds. Every passed record was processed. | That consumer's last commit in a rolling move | The twin is plain use, and would rewind every such move. `reset-offsets` is not affected. |
+| An `assign()` consumer starts on one reset, and a second, higher one arrives before its first commit (seed 7020899 with only `REWIND` episodes) | The records that it read before the second reset are not read again, and `failover` succeeds | It starts after both resets | The twin is the documented use. Its replay would be repeated after every stop, for `groups.max-overlap`. |
 | A paused `assign()` consumer commits below a translation | All sites return to that commit | A replay from the offset at which the group left that site | The twin would skip its replay. [A fix](false-rewinds.md) was built and undone. |
 | Unread commits are compacted while a site has no worker, and the group moves on | All sites return to the remaining commit | Those commits included a rewind | The twin would skip its replay. [A fix](false-rewinds.md) was built and undone. |
 | A group's first commits are made at two sites before either is translated | A conflict, and repeats until it is resolved | Two independent applications | The twin would skip records |
@@ -40,5 +42,5 @@ Taking it for an advance would skip the records between the two sites' starts, s
 ## `position_rewound` after the benchmark's moves
 
 All four runs on 40 brokers per site reported it for about ten seconds after the failover, and again after the failback, for groups that nobody had reset. The load's lightweight groups commit without members and without a leader epoch.
-Their first commit at a new site therefore equals an operator's reset, and lowers the other sites if the group has started on an old or clamped translation. This follows from the load's code and the logs' times; no single position was traced.
-The report is accurate, and the result is repeats. It is the second row above.
+Their first commit at a new site therefore equals an operator's reset, and lowers the other sites if the group has started on an old or clamped translation.
+The report is accurate, and the result is repeats. [Later traces](translation-before-first-commit.md#the-benchmarks-moves) show three variants.

@@ -10,8 +10,17 @@
 
 **Cost.** A false conflict in one partition now stops the mirroring of the whole group to its participants, so a move before its resolution repeats more. A group in a conflict leaves the fast path.
 
-**What remains.** Until the conflict is declared, a stopped site still follows the other. If a participant is unreachable and has never exported a partition, the third site gets the other participant's position in it.
-No fix was tried; `GroupConflictTest.thirdSiteGetsTheLogStartWhereAnUnreachableParticipantHasNoCheckpoint` is expected to fail.
+**What remains.** Until the conflict is declared, a stopped site still follows the other.
 
 **Tests.** `GroupConflictTest`, whose five cases failed before, and the episode `CONFLICT` of `GroupDecisionSimulationTest`.
 `DeletionSimulationTest` let a participant keep only its own last commit. It now also permits the offset that the participant held when the group last restarted, while that site reports the conflict.
+
+## An unreachable participant without a checkpoint
+
+**Found by** a review of that fix. The third site took the other participant's position in a partition that an unreachable participant had never exported, although that one may be at the log start.
+
+**Fix.** To a third site, a participant without a version is at the log start. That also holds when the conflict is resolved there, and a commit there joins the conflict.
+
+**Cost.** The third site repeats such a partition, also if the participant had the other's translation in it, or lacks its topic. A reachable participant exports its offset within a second of the conflict, which ends that.
+
+**Test.** `GroupConflictTest.thirdSiteGetsTheLogStartWhereAnUnreachableParticipantHasNoCheckpoint` failed before.

@@ -25,4 +25,10 @@ because its first commit or the sites' reports end that state.
 
 **Test.** `DeclaredSubscriptionTest.startGateNeedsADecisionWhereKafkasToolsHaveDeletedTheGroup`.
 
-**What remains.** After such a deletion at all sites, the group counts as one that has never committed, and the gate still answers 503. An independent test found that, and no fix was tried. `startGateNeedsADecisionAfterADeletionAtAllSites` is expected to fail.
+## After such a deletion at all sites
+
+**Found by** an independent model's test. The group counted as one that has never committed, so the gate answered 503 for as long as any site kept the group's empty record, and otherwise until its eviction a minute later.
+
+**Fix.** A group with an unacknowledged deletion needs a decision, however many sites have deleted it. **Cost.** A caller that would have waited for the eviction gets 409 first.
+
+**Test.** `startGateNeedsADecisionAfterADeletionAtAllSites` failed before.

@@ -15,3 +15,25 @@ The first test then passed and the second failed, with 1,000 at all sites. It wa
 
 The reverse also occurs, in seed 88336 of the position simulation at 59b552db: a rewind is translated between the start and the first commit, and is lost. That is
 [a known ambiguous history](ambiguous-histories.md).
+
+## The benchmark's moves
+
+The load's lightweight groups commit without members and leader epochs, so each one's first commit at a site counts as a rewind. That lowers something only if it is behind the group's last commit, or if the next move overtakes it.
+
+| Run | Evidence | Cause |
+|---|---|---|
+| 120 brokers: 170 warnings at three sites | They concern 9 of about 6,700 moved groups, and 52 after the failback. All name the new site, and end within 17 s. Of the 52, 31 are in one load process and have commit slots within 0.3 s of each other. | Inferred, not traced: those groups had committed just before the move, fetched the translation before that one, and first committed 5 s later from a reader that lagged. That is the history above. |
+| Three starved cores, with every rewind logged | 4,478 commits counted as rewinds, and none was backward. 47 positions of 9 groups were reported, until the end of the run. All had returned to a site that still had their own commit. They name the site that the group had left. | The failback preceded the translation of the other site's first commit. The two first commits are then concurrent rewinds, of which the lower wins for `groups.max-overlap`. |
+
+| Option, all rejected | Reason |
+|---|---|
+| A forward first commit is no rewind | Kafka's tool resets a group by time at a lagging copy with the same record. The other site's further commit would then skip the replay. |
+| It is none if it is the copy's end | That tool also commits the end, if the time is beyond the copy. |
+| A first commit takes the lineage of a planned translation that lowers nothing | Built, not run. It covers only the time between the plan and the write. A worker that reads its log late would also give that lineage to a commit from before a real reset, which is then lost. |
+| Report a rewind only if it lasts | The repeats are real, and the report is their only sign. |
+| The load commits leader epochs, as stock clients do | It removes the second run's cause from the benchmark, and not from the product. |
+
+`failbackOfAGroupWithoutLeaderEpochsBeforeItsFirstTranslationIsNoRewind` is expected to fail.
+
+**The age.** `positions` reported a normal age for a lowered position. It is now unknown until the group has caught up, as in `failover` and `audit`; `AmbiguousRewindTest.positionsReportsNoAgeUntilTheGroupHasCaughtUp` failed before.
+The metric and the JSON of `status` have one age per source. One replay of a day would hide or raise that of all other groups, so they keep it, beside the count of `position_rewound`.

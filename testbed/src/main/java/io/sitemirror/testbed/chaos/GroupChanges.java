@@ -63,12 +63,13 @@ final class GroupChanges {
         waitForPositions(deleted, Duration.ZERO, AdminGroup.NO_POSITION, HIGH, HIGH);
         deleted.commitPosition(home, LOW);
         waitForPositions(deleted, MAX_AGE, LOW, LOW, LOW);
-        runCommand("failover", "--to", home, conflicting);
+        runCommand("failover", "--to", home, conflicting, "--accept", "conflict");
         waitForPositions(conflicting, MAX_AGE, HIGH, HIGH, HIGH);
     }
 
     /** Returns the output of a command for {@code group}. The positions show its effect, so its exit code is not checked. */
-    private String runCommand(String name, String siteOption, int site, AdminGroup group) throws InterruptedException {
+    private String runCommand(String name, String siteOption, int site, AdminGroup group, String... options)
+            throws InterruptedException {
         ProcessBuilder command = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "-Xmx128m",
@@ -84,6 +85,7 @@ final class GroupChanges {
                         "--group",
                         group.getGroupId())
                 .redirectErrorStream(true);
+        command.command().addAll(List.of(options));
         try {
             Process process = command.start();
             try {

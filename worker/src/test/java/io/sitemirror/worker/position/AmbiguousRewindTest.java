@@ -3,6 +3,7 @@ package io.sitemirror.worker.position;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** Every rewind that lowers another site is reported until the group has caught up, because it may be a late commit. */
@@ -45,6 +46,19 @@ class AmbiguousRewindTest extends CommitScenario {
 
         commitAndWait(north, 900);
         assertProblems();
+    }
+
+    @Test
+    void positionsReportsNoAgeUntilTheGroupHasCaughtUp() throws Exception {
+        moveToEast();
+
+        commitAndWait(north, 110);
+        assertThat(fetchAgeMs(north)).isNull();
+        assertThat(fetchAgeMs(harbor)).isNull();
+
+        commitAndWait(north, 900);
+        assertThat(fetchAgeMs(north)).isNotNull();
+        assertThat(fetchAgeMs(harbor)).isNotNull();
     }
 
     @Test
@@ -146,6 +160,14 @@ class AmbiguousRewindTest extends CommitScenario {
 
         commitAndWait(east, 900);
         assertProblems();
+    }
+
+    private @Nullable Long fetchAgeMs(SimulatedSite site) throws Exception {
+        return new SimulatedCommands(mesh, report -> {})
+                .createClient(site)
+                .getPositions(GROUP)
+                .get(0)
+                .ageMs();
     }
 
     private void moveToEast() {

@@ -120,7 +120,12 @@ class ConcurrentRewindTest extends CommitScenario {
         assertPositions(200, 900, 200);
         assertThat(east.getProblemKinds()).contains("position_conflict");
 
-        new SimulatedCommands(mesh, report -> {}).runFailover(east, GROUP, Duration.ofSeconds(10));
+        SimulatedCommands commands = new SimulatedCommands(mesh, report -> {});
+        commands.runFailover(east, GROUP, Duration.ofSeconds(10));
+        mesh.advanceSeconds(10);
+        assertPositions(200, 900, 200);
+
+        commands.runFailover(east, SimulatedCommands.createResolution(GROUP, null), Duration.ofSeconds(10));
         mesh.advanceSeconds(10);
         assertPositions(900, 900, 900);
     }

@@ -1,6 +1,5 @@
 package io.sitemirror.worker.position;
 
-import static io.sitemirror.testing.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.testing.KnownBug;
@@ -125,10 +124,8 @@ class DeclaredSubscriptionTest extends CommitScenario {
 
         FailoverReport report = checkGate(GROUP, "orders");
 
-        expectFailure(
-                "gate-retries-without-end",
-                "true",
-                () -> assertThat(report.needsDecision(Set.of())).isTrue());
+        assertThat(report.needsDecision(Set.of())).isTrue();
+        assertThat(report.listReadinessFailures(Set.of(State.NO_POSITION))).isEmpty();
     }
 
     /** The consumer has assigned all three origins, and has committed only North's. */

@@ -560,7 +560,7 @@ class FailoverEvidenceTest extends PositionScenario {
         north.joinGroup(READER, List.of(ORIGIN));
         east.joinGroup(READER, List.of(ORIGIN));
         north.commitPosition(READER, ORIGIN, 200);
-        east.commitPosition(READER, ORIGIN, 900);
+        east.commitPosition(READER, ORIGIN, 100);
         east.leaveGroup(READER);
         mesh.advanceSeconds(15);
         assertThat(east.hasConflict(READER, ORIGIN)).isTrue();

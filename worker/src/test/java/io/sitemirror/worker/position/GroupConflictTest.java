@@ -1,6 +1,5 @@
 package io.sitemirror.worker.position;
 
-import static io.sitemirror.testing.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.BeforeEach;
@@ -152,10 +151,27 @@ class GroupConflictTest extends TwoPartitionScenario {
         commitPosition(east, 2, 50);
         mesh.advanceSeconds(20);
 
-        expectFailure(
-                "conflict-skips-idle-partition",
-                "but was: 50L",
-                () -> assertThat(fetchPosition(harbor, 2)).isEqualTo(0));
+        assertThat(fetchPosition(harbor, 2)).isEqualTo(0);
+
+        leaveGroup(east);
+        harbor.resolveConflicts(GROUP);
+        mesh.advanceSeconds(5);
+        mesh.restoreAll();
+        mesh.advanceSeconds(20);
+        assertPositions(2, 0, 0, 0);
+    }
+
+    @Test
+    void thirdSiteKeepsItsCommitWhereAnUnreachableParticipantHasNoCheckpoint() {
+        mesh.isolateSite(north);
+        setPartitionCount(3);
+        commitPosition(east, 2, 50);
+        mesh.advanceSeconds(20);
+
+        commitPosition(harbor, 2, 10);
+        mesh.advanceSeconds(20);
+
+        assertThat(fetchPosition(harbor, 2)).isEqualTo(10);
     }
 
     @Test

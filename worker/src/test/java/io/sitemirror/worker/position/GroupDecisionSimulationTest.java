@@ -8,6 +8,7 @@ import io.sitemirror.worker.position.GroupRunner.Client;
 import io.sitemirror.worker.position.GroupRunner.Expectation;
 import io.sitemirror.worker.position.query.Action;
 import io.sitemirror.worker.position.query.FailoverReport;
+import io.sitemirror.worker.position.query.FailoverReport.State;
 import io.sitemirror.worker.position.query.MoveRequest;
 import io.sitemirror.worker.testing.Seeds;
 import io.sitemirror.worker.testing.TestConfigs;
@@ -173,13 +174,15 @@ class GroupDecisionSimulationTest {
             job.stop();
             mesh.advanceSeconds(12);
             boolean resolvesFirst = random.nextBoolean();
+            // Without members and leader epochs, the job's first commit is a rewind, which the resolution passes.
+            Set<State> accepted = client.subscribes() || client.commitsEpochs() ? Set.of() : Set.of(State.CONFLICT);
             if (resolvesFirst) {
-                runCommand(site, MoveRequest.Mode.MOVE);
+                runCommand(site, MoveRequest.Mode.MOVE, accepted);
             }
             application = new GroupRunner(mesh, site, client, unprocessedIndexes, Expectation.NO_SKIP);
             consume(2, 100, application);
             if (!resolvesFirst) {
-                runCommand(site, MoveRequest.Mode.MOVE);
+                runCommand(site, MoveRequest.Mode.MOVE, accepted);
             }
         }
 
@@ -201,7 +204,7 @@ class GroupDecisionSimulationTest {
         }
 
         private void startApplication(CopyingSite site, MoveRequest.Mode mode, Expectation expectation) {
-            assertThat(runCommand(site, mode))
+            assertThat(runCommand(site, mode, Set.of()))
                     .as("the verdict at %s", site)
                     .matches(group -> group.action() == Action.START, "permits the start");
             // Without members and leader epochs, another job's first commit is a rewind, which only an owner
@@ -211,10 +214,10 @@ class GroupDecisionSimulationTest {
                     mesh, site, client, unprocessedIndexes, rewound ? Expectation.NO_SKIP : expectation);
         }
 
-        private FailoverReport.Group runCommand(CopyingSite site, MoveRequest.Mode mode) {
+        private FailoverReport.Group runCommand(CopyingSite site, MoveRequest.Mode mode, Set<State> accepted) {
             List<FailoverReport> reports = new ArrayList<>();
             new SimulatedCommands(mesh, reports::add)
-                    .runFailover(site, new MoveRequest(mode, GROUP, null, TOPIC, Set.of()), Duration.ofSeconds(30));
+                    .runFailover(site, new MoveRequest(mode, GROUP, null, TOPIC, accepted), Duration.ofSeconds(30));
             mesh.traceEvent("{}: {} reports {}", site, mode, reports.get(reports.size() - 1));
             return reports.get(reports.size() - 1).groups().get(0);
         }

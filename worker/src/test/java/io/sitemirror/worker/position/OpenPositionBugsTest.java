@@ -52,6 +52,48 @@ class OpenPositionBugsTest extends CommitScenario {
         expectPosition(AMBIGUOUS, east, 20, 110);
     }
 
+    /** The stopped consumer's next commit would have had the same record, and must not lower East. */
+    @Test
+    void forwardResetDirectlyAfterARunWithoutLeaderEpochsIsARewind() {
+        for (long offset = 110; offset <= 150; offset += 10) {
+            commitWithoutLeaderEpoch(north, offset);
+        }
+        east.commitPosition(GROUP, ORIGIN, 900);
+        commitWithoutLeaderEpoch(north, 500);
+        mesh.advanceSeconds(15);
+
+        expectPosition(AMBIGUOUS, north, 500, 900);
+    }
+
+    @Test
+    void secondResetSurvivesAnAssignConsumerThatStartedOnTheFirst() {
+        commitWithoutLeaderEpoch(harbor, 20);
+        // A consumer starts at East, and reads up to 110 before the second reset.
+        commitWithoutLeaderEpoch(north, 50);
+        commitAndWait(east, 110);
+        mesh.advanceSeconds(15);
+
+        expectPosition(AMBIGUOUS, north, 50, 110);
+    }
+
+    /** East's first commit counts as a reset, and North's run begins before its translation. */
+    @Test
+    void failbackOfAGroupWithoutLeaderEpochsBeforeItsFirstTranslationIsNoRewind() {
+        north.coordinator.resetOffset("other", north.getPartition(ORIGIN), 100);
+        mesh.advanceSeconds(10);
+        mesh.isolateSite(east);
+        east.coordinator.resetOffset("other", east.getPartition(ORIGIN), 200 + east.getShift(ORIGIN));
+        mesh.advanceSeconds(10);
+        north.coordinator.resetOffset("other", north.getPartition(ORIGIN), 300);
+        mesh.restoreAll();
+        mesh.advanceSeconds(15);
+
+        expectFailure(
+                "translation-before-first-commit",
+                "but was: 200L",
+                () -> assertThat(north.fetchPosition("other", ORIGIN)).isEqualTo(300));
+    }
+
     @Test
     void lateCommitOfASuspendedAssignConsumerIsNoRewind() {
         commitAndWait(east, 900);
@@ -156,41 +198,6 @@ class OpenPositionBugsTest extends CommitScenario {
         mesh.advanceSeconds(10);
 
         expectOffset("seed-limit", east, "other", new TopicPartition("north.orders", 259_999));
-    }
-
-    @Test
-    void rewindReachesASiteAtWhichTheGroupHadStartedWithoutAnOffset() {
-        mesh.isolateSite(north);
-        north.commitPosition("other", ORIGIN, 500);
-        east.commitPosition("other", ORIGIN, 900);
-        mesh.restoreAll();
-        mesh.advanceSeconds(10);
-
-        east.commitPosition("other", ORIGIN, 20);
-        mesh.advanceSeconds(15);
-
-        expectFailure(
-                AMBIGUOUS,
-                "but was: 500L",
-                () -> assertThat(north.fetchPosition("other", ORIGIN)).isEqualTo(20));
-    }
-
-    /** East's run has begun at the log end, so no site has read the records after North's commit. */
-    @Test
-    void resolutionOfTwoFirstStartsPassesNoUnreadRecord() {
-        mesh.isolateSite(north);
-        north.commitPosition("other", ORIGIN, 10);
-        east.commitPosition("other", ORIGIN, 900);
-        mesh.restoreAll();
-        mesh.advanceSeconds(15);
-
-        east.resolveConflicts("other");
-        mesh.advanceSeconds(5);
-
-        expectFailure(
-                "resolution-skips-between-starts",
-                "but was: 900L",
-                () -> assertThat(east.fetchPosition("other", ORIGIN)).isEqualTo(10));
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.sitemirror.worker.position;
 
 import io.sitemirror.client.OriginPartition;
 import io.sitemirror.worker.position.query.FailoverReport;
+import io.sitemirror.worker.position.query.Verdict;
 import io.sitemirror.worker.proto.GroupSummary;
 import io.sitemirror.worker.status.CheckpointStatus;
 import java.time.Duration;
@@ -57,9 +58,14 @@ record ReportChecker(SimulatedGroup group, CopyingMesh mesh, FaultInjector fault
     /** Runs {@code failover} for a group that has no consumer at {@code target}, and checks its exit code. */
     void checkFailover(CopyingSite target, Duration timeout, boolean faultsEnded) {
         List<FailoverReport.Group> reports = new ArrayList<>();
-        boolean succeeded = new SimulatedCommands(
-                        mesh, new SimulatedCommands(mesh).onReport().andThen(report -> reports.addAll(report.groups())))
-                .runFailover(target, group.name, timeout);
+        SimulatedCommands commands = new SimulatedCommands(
+                mesh, new SimulatedCommands(mesh).onReport().andThen(report -> reports.addAll(report.groups())));
+        boolean succeeded = commands.runFailover(target, group.name, timeout);
+        if (!reports.isEmpty()
+                && reports.get(reports.size() - 1).findings().stream()
+                        .anyMatch(finding -> finding.cause() == Verdict.Cause.CONFLICT_WOULD_SKIP)) {
+            succeeded = commands.runFailover(target, SimulatedCommands.createResolution(group.name, null), timeout);
+        }
         mesh.traceEvent("{}: failover of {} exits with {}", target, group.name, succeeded ? 0 : 1);
         // A consumer waits for an open translation, if that completes.
         for (int step = 0; step < 20 && !target.coordinator.isStable(group.name); step++) {

@@ -75,6 +75,16 @@ record SimulatedCommands(AbstractMesh<?> mesh, Consumer<FailoverReport> onReport
         return new MoveRequest(mode, groupPattern, source, null, Set.of(FailoverReport.State.SUBSCRIPTION_UNKNOWN));
     }
 
+    /** Like {@link #createRequest}, for an operator who has chosen the target's position in a conflict. */
+    static MoveRequest createResolution(String groupPattern, @Nullable String source) {
+        return new MoveRequest(
+                MoveRequest.Mode.MOVE,
+                groupPattern,
+                source,
+                null,
+                Set.of(FailoverReport.State.SUBSCRIPTION_UNKNOWN, FailoverReport.State.CONFLICT));
+    }
+
     /** Returns whether the command exits with 0. */
     boolean runFailover(AbstractSite target, String group, Duration timeout) {
         return runFailover(target, createRequest(MoveRequest.Mode.MOVE, group, null), timeout);

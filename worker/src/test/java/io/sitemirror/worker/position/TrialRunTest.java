@@ -4,12 +4,14 @@ import static io.sitemirror.testing.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.worker.kafka.group.GroupRecord;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Production runs at North. A trial under its ID at East is discarded in every partition, whichever client it uses. */
@@ -128,18 +130,46 @@ class TrialRunTest extends TwoPartitionScenario {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void partitionThatTheTrialHasNotReadKeepsACompletedMove(boolean commitsEpochs) {
-        leaderEpoch = commitsEpochs ? Optional.of(0) : Optional.empty();
-        commitPosition(north, IDLE, 20, leaderEpoch);
-        runProduction(1);
-        mesh.advanceSeconds(10);
-        commitPosition(east, IDLE, 220, leaderEpoch);
-        mesh.advanceSeconds(10);
+        moveToEast(commitsEpochs);
         runProduction(6);
         commitPosition(east, BUSY, 900, leaderEpoch);
 
         finishProduction();
 
         expectFailure("trial-rewinds-earlier-move", "[20L, 20L, 20L]", () -> assertPositions(IDLE, 220, 220, 220));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+    void partitionKeepsAMoveThatFailoverHasCompleted(boolean commitsEpochs, boolean trialReadsIt) {
+        moveToEast(commitsEpochs);
+        runFailover(north);
+        runProduction(6);
+        commitPosition(east, BUSY, 900, leaderEpoch);
+        if (trialReadsIt) {
+            commitPosition(east, IDLE, 900, leaderEpoch);
+        }
+
+        finishProduction();
+
+        // The trial's checkpoint has replaced that of the move.
+        long expected = trialReadsIt ? 20 : 220;
+        assertPositions(IDLE, expected, expected, expected);
+    }
+
+    @Test
+    void failoverToARunningProductionAcceptsNoTrial() {
+        commitPosition(north, IDLE, 50);
+        runProduction(6);
+        commitPosition(east, IDLE, 900);
+        runProduction(5);
+        new SimulatedCommands(mesh, report -> {}).runFailover(north, GROUP, Duration.ofSeconds(2));
+        runProduction(1);
+        commitPosition(east, BUSY, 900);
+
+        finishProduction();
+
+        assertPositions(IDLE, 50, 50, 50);
     }
 
     @Test
@@ -338,6 +368,15 @@ class TrialRunTest extends TwoPartitionScenario {
         mesh.restoreAll();
         runProduction(10);
         assertThat(fetchNewTopicPosition(north)).isZero();
+    }
+
+    private void moveToEast(boolean commitsEpochs) {
+        leaderEpoch = commitsEpochs ? Optional.of(0) : Optional.empty();
+        commitPosition(north, IDLE, 20, leaderEpoch);
+        runProduction(1);
+        mesh.advanceSeconds(10);
+        commitPosition(east, IDLE, 220, leaderEpoch);
+        mesh.advanceSeconds(10);
     }
 
     private void runTrialInNewTopic(long busyPosition) {

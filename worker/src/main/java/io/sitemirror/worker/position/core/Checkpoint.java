@@ -1,5 +1,6 @@
 package io.sitemirror.worker.position.core;
 
+import io.sitemirror.client.OriginPosition;
 import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
@@ -66,6 +67,12 @@ public record Checkpoint(Version version, Progress progress, String metadata, lo
 
     Checkpoint withVersion(Version newVersion) {
         return new Checkpoint(newVersion, progress, metadata, transactionTimeMs);
+    }
+
+    /** Returns this version at the start of its origin topic. */
+    Checkpoint toTopicStart() {
+        OriginPosition start = new OriginPosition(progress.position().topicId(), OriginPosition.UNKNOWN_EPOCH, 0);
+        return new Checkpoint(version, Progress.of(start).withGaps(List.of()), "", 0);
     }
 
     Checkpoint withProgress(Progress newProgress) {

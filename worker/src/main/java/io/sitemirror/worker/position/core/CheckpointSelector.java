@@ -146,7 +146,7 @@ final class CheckpointSelector {
     /** Returns the translation of the current checkpoint or the seed, or null while a lookup is pending. */
     @Nullable
     Translation selectTranslation() {
-        if (candidates.isEmpty()) {
+        if (candidates.isEmpty() || Selection.hasUnknownPosition(versions, position)) {
             return translateSeed();
         }
         Lineage lineage = selection.isIndependent() || versions.get(0).fallback()

@@ -26,6 +26,35 @@ public final class CommandRules {
                                 || !log.hasReached(own.progress(), other.progress()));
     }
 
+    /**
+     * Returns the participants of a conflict whose position is below this site's, and which have another start or a rewind
+     * that this site lacks. Nothing shows that this site's run has read the records between the two positions.
+     */
+    public static List<String> listPassedParticipants(Group group, Position position, LogView log) {
+        Selection selection = group.selectVersions(position);
+        String site = group.settings.site();
+        if (!selection.isConflict() || !selection.includesSite(site)) {
+            return List.of();
+        }
+        Checkpoint own = position.findCheckpoint(site, position.lineage);
+        return position.listCheckpoints(selection.winners()).stream()
+                .filter(other -> !other.getSite().equals(site)
+                        && !sharesStart(position.lineage, other.version())
+                        && (own == null || !log.hasReached(other.progress(), own.progress())))
+                .map(Checkpoint::getSite)
+                .toList();
+    }
+
+    /** Returns whether a {@link GroupEvent.MoveCommand} would keep another site's run from being discarded with a later trial. */
+    public static boolean hasUnacceptedRun(Group group, long timeMs) {
+        return OverlapRules.hasUnacceptedRun(group, timeMs);
+    }
+
+    private static boolean sharesStart(Lineage lineage, Version other) {
+        return lineage.starts().equals(other.lineage().starts())
+                && (other.baseRewinds() == null || lineage.rewinds().includes(other.baseRewinds()));
+    }
+
     /** A reset that ends the group's conflict chooses no site for its other partitions, so those get the lowest position. */
     static void applyReset(GroupUpdate update, Position position, GroupEvent.ResetCommand command) {
         long timeMs = command.timeMs();
@@ -87,6 +116,7 @@ public final class CommandRules {
             update.requireFactsStore();
         }
         update.local.moveAccepted = update.settings.protectsOffsets();
+        OverlapRules.acceptLaterRun(update, command.timeMs());
         if (command.resolvesConflicts()) {
             update.changePositions(null, position -> {
                 Selection selection = update.select(position);
@@ -151,7 +181,8 @@ public final class CommandRules {
         Checkpoint lowest =
                 position.pendingCommit == null ? findLowest(position.listCheckpoints(versions), topic) : null;
         if (lowest != null) {
-            supersedeAll(update, position, lowest, timeMs);
+            boolean unknown = Selection.hasUnknownPosition(versions, position);
+            supersedeAll(update, position, unknown ? lowest.toTopicStart() : lowest, timeMs);
         } else {
             supersedeWithOffset(update, position, timeMs);
         }

@@ -300,7 +300,7 @@ final class CommitRules {
                     .filter(other -> !other.equals(site))
                     .toList();
             if (!sites.isEmpty()) {
-                return OverlapRules.declareConflict(update, position, sites, timestampMs);
+                return OverlapRules.declareConflictOfStarts(update, position, sites, timestampMs);
             }
         }
         Lineage lineage = position.lineage;

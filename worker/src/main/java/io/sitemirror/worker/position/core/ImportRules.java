@@ -72,7 +72,8 @@ final class ImportRules {
                 CommitRules.exportOffset(
                         update,
                         position,
-                        OverlapRules.declareConflict(update, position, List.of(received.getSite()), event.timeMs()),
+                        OverlapRules.declareConflictOfStarts(
+                                update, position, List.of(received.getSite()), event.timeMs()),
                         event.timeMs());
             }
             if (converted != null

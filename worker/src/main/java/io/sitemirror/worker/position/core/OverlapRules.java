@@ -1,6 +1,5 @@
 package io.sitemirror.worker.position.core;
 
-import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.position.core.Position.Flag;
 import java.util.Collections;
 import java.util.Comparator;
@@ -30,7 +29,7 @@ final class OverlapRules {
         Checkpoint own = position.findCheckpoint(update.site, position.lineage);
         Checkpoint other = rewind == null ? null : position.findCheckpoint(rewind.site(), rewind.lineage());
         if (own != null && other != null && isPassedByRestart(position, own, other)) {
-            return declareConflict(update, position, List.of(other.getSite()), commit.timestampMs());
+            return declareConflictOfStarts(update, position, List.of(other.getSite()), commit.timestampMs());
         }
         long timeMs = commit.timeMs();
         long maxOverlapMs = update.settings.maxOverlapMs();
@@ -72,9 +71,7 @@ final class OverlapRules {
                 && group.facts.hasLaterRun(update.site, advance.getSite())
                 && ImportRules.mayBeFurther(own.progress(), advance.progress())
                 && !isReset(group, position, own, advance)
-                && IntStream.range(0, group.getIndexLimit())
-                        .noneMatch(index ->
-                                group.hasPosition(index) && OffsetPlanner.hasRunningClient(group, index, timeMs))) {
+                && !hasRunningClient(group, timeMs)) {
             group.facts = group.facts.markOutlasted(update.site);
         }
     }
@@ -87,11 +84,47 @@ final class OverlapRules {
         if (runSite.equals(update.site)) {
             local.laterRunRecordOffset = 0;
         } else if (local.laterRunRecordOffset == 0 && group.facts.hasLaterRun(runSite, update.site)) {
-            local.laterRunRecordOffset = IntStream.range(0, group.getIndexLimit())
-                    .filter(group::hasPosition)
-                    .mapToLong(index -> group.getRecordOffset(index) + 1)
-                    .reduce(0, Math::max);
+            local.laterRunRecordOffset = findNextRecordOffset(group);
         }
+    }
+
+    /**
+     * Returns whether the group has stopped here, and its next commit may continue its former run although another site's has
+     * followed that. Without members, only an operator's move tells such a failback from a pause during a trial.
+     */
+    static boolean hasUnacceptedRun(Group group, long timeMs) {
+        long laterRunRecordOffset = group.local.laterRunRecordOffset;
+        if (laterRunRecordOffset == 0
+                || group.facts.traits().contains(GroupFacts.Trait.SUBSCRIBES)
+                || hasRunningClient(group, timeMs)) {
+            return false;
+        }
+        List<Position> positions = group.readPositions();
+        return Selection.anyMatch(positions, Position::hasOwnCommit)
+                && Selection.anyMatch(positions, position -> isTranslatedSince(position, laterRunRecordOffset));
+    }
+
+    /** Lets the translations so far belong to no trial. */
+    static void acceptLaterRun(GroupUpdate update, long timeMs) {
+        if (hasUnacceptedRun(update.group, timeMs)) {
+            update.local.laterRunRecordOffset = findNextRecordOffset(update.group);
+        }
+    }
+
+    private static boolean isTranslatedSince(Position position, long recordOffset) {
+        return position.hasTranslation() && position.hasFlag(Flag.REACHED) && position.recordOffset >= recordOffset;
+    }
+
+    private static long findNextRecordOffset(Group group) {
+        return IntStream.range(0, group.getIndexLimit())
+                .filter(group::hasPosition)
+                .mapToLong(index -> group.getRecordOffset(index) + 1)
+                .reduce(0, Math::max);
+    }
+
+    private static boolean hasRunningClient(Group group, long timeMs) {
+        return IntStream.range(0, group.getIndexLimit())
+                .anyMatch(index -> group.hasPosition(index) && OffsetPlanner.hasRunningClient(group, index, timeMs));
     }
 
     /** Returns whether {@code own} has a rewind that {@code other} lacks, and that a consumer's first commit does not explain. */
@@ -170,9 +203,7 @@ final class OverlapRules {
         if (selection.isIndependent() || (!running && trials.isEmpty())) {
             return;
         }
-        boolean replaced = position.hasTranslation()
-                && position.hasFlag(Flag.REACHED)
-                && position.recordOffset >= update.local.laterRunRecordOffset;
+        boolean replaced = isTranslatedSince(position, update.local.laterRunRecordOffset);
         if (!trials.isEmpty() && (replaced || (!running && position.getReachedOffset() == Position.NO_OFFSET))) {
             restoreCheckpoint(update, position, trials, trialSites, timeMs);
             return;
@@ -212,11 +243,7 @@ final class OverlapRules {
                 .filter(other -> other.progress().position().topicId().equals(topicId)
                         && !(keepsRewinds && other.getLineage().lacksRewind(trial.getLineage())))
                 .max(byOffset)
-                .orElse(null);
-        if (restored == null) {
-            Progress start = Progress.of(new OriginPosition(topicId, OriginPosition.UNKNOWN_EPOCH, 0));
-            restored = new Checkpoint(trial.version(), start.withGaps(List.of()), "", 0);
-        }
+                .orElseGet(trial::toTopicStart);
         if (ImportRules.mayBeFurther(trial.progress(), restored.progress())) {
             CommandRules.supersedeAll(update, position, restored, timeMs);
         }
@@ -230,6 +257,13 @@ final class OverlapRules {
         return position.hasFlag(Flag.DELETED_ELSEWHERE)
                 && position.lineage.lacksRewind(other.getLineage())
                 && ImportRules.mayBeFurther(other.progress(), own.progress());
+    }
+
+    /** One of the runs may have started at the log end. A start of its own tells that from two runs with a common start. */
+    static Version declareConflictOfStarts(
+            GroupUpdate update, Position position, List<String> otherSites, long timestampMs) {
+        Version version = declareConflict(update, position, otherSites, timestampMs);
+        return version.withLineage(version.lineage().addStart(update.site, timestampMs));
     }
 
     static Version declareConflict(GroupUpdate update, Position position, List<String> otherSites, long timestampMs) {

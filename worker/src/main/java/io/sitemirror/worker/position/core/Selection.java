@@ -43,7 +43,8 @@ public record Selection(List<Version> winners, List<String> participants, boolea
 
     /**
      * Like {@link #of(List, GroupSettings)} for a group in which {@code conflictSites} consume independently. Their versions are
-     * independent even if they have one lineage, unless another site has superseded them all.
+     * independent even if they have one lineage, unless another site has superseded them all. To a third site, a participant
+     * without a version may be at the log start, so it gets a seed's version, which has no checkpoint.
      */
     static Selection of(List<Version> versions, GroupSettings settings, List<String> conflictSites) {
         Selection selection = of(versions, settings);
@@ -54,6 +55,14 @@ public record Selection(List<Version> winners, List<String> participants, boolea
         }
         List<Version> independent =
                 filter(versions, version -> !version.fallback() && conflictSites.contains(version.site()));
+        if (!independent.isEmpty() && !conflictSites.contains(settings.site())) {
+            filter(
+                            conflictSites,
+                            site -> !anyMatch(
+                                    versions, version -> version.site().equals(site) && !version.fallback()))
+                    .forEach(site ->
+                            independent.add(Version.of(site, Lineage.ROOT).toSeed()));
+        }
         List<String> sites = listSites(independent);
         return sites.size() < 2 ? selection : new Selection(independent, sites, false);
     }
@@ -76,6 +85,13 @@ public record Selection(List<Version> winners, List<String> participants, boolea
         return isIndependent() && includesSite(site)
                 ? filter(winners, winner -> winner.site().equals(site))
                 : winners;
+    }
+
+    /** Returns whether one of {@code candidates} stands for a participant that has no version in {@code position}. */
+    static boolean hasUnknownPosition(List<Version> candidates, Position position) {
+        return anyMatch(
+                candidates,
+                version -> version.seed() && !position.listVersions().contains(version));
     }
 
     /** Returns whether the furthest winner of a lineage is current. Otherwise the lowest is. */

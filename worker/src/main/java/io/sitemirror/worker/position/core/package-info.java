@@ -16,6 +16,7 @@
  * partitions. A conflict's participants are derived from the versions of all positions; a move suspends the protection
  * until the group runs again. Such a site seeds a position that only others have, and adopts a translation that it has
  * already committed as its own commit. A reset command that ends a conflict gives the other partitions the lowest position.
+ * To a third site, a participant without a version is at the log start.
  *
  * <p>A checkpoint also carries gaps: origin records before its position that the group has read at no site. They arise
  * when the committing site lacks a lost tail, the end of a former topic or the first records of the origin, or has

@@ -168,7 +168,9 @@ public final class FailoverRun {
     }
 
     private void planCommands(String group, MoveAssessor assessor, boolean maySeed) {
-        if (request.mode().isMove() && assessor.canResolveConflict()) {
+        if (request.mode().isMove()
+                && assessor.canResolveConflict()
+                && !assessor.mayResolutionSkip(request.acceptedStates())) {
             groupsToResolve.add(group);
         } else if (request.mode().isMove() && assessor.canConfirmMove()) {
             addCommand(group, GroupCommand.Kind.MOVE);
@@ -209,6 +211,7 @@ public final class FailoverRun {
     /** With a named source, the command does not wait for what a group does at a third site. */
     private static boolean mayImprove(FailoverReport.Group group, MoveSites sites) {
         return group.state().isPending()
+                && group.findings().stream().noneMatch(finding -> finding.cause() == Verdict.Cause.CONFLICT_WOULD_SKIP)
                 && group.conflictSites().stream().allMatch(sites::isInvolved)
                 && (group.state() != State.ACTIVE_AT_SOURCE
                         || group.activeSites().stream().allMatch(sites::isInvolved));

@@ -113,7 +113,11 @@ final class MoveAssessor {
             addFinding(true, Cause.SHARE_GROUP);
         } else if (local.getConflictSitesCount() > 0) {
             // A conflict has no translation to wait for.
-            addFinding(local.getConflictSitesList(), Cause.CONFLICT);
+            if (mayResolutionSkip(acceptedStates)) {
+                addFinding(local.getPassedConflictSitesList(), Cause.CONFLICT_WOULD_SKIP);
+            } else {
+                addFinding(local.getConflictSitesList(), Cause.CONFLICT);
+            }
             assessSkips();
         } else {
             addFinding(listActiveSources(), Cause.ACTIVE_AT_SOURCE);
@@ -122,7 +126,7 @@ final class MoveAssessor {
                     needsSeeds() ? local.getUnseededTopicsList() : List.of(),
                     changes.contains(Change.SEEDED) ? Cause.TOPIC_WITHOUT_OFFSET : Cause.SEEDS_DUE);
             if (hasNoPositionAnywhere()) {
-                addFinding(true, Cause.NEVER_COMMITTED);
+                addFinding(true, local.getDeletionPending() ? Cause.OFFSETS_REMOVED : Cause.NEVER_COMMITTED);
             } else {
                 addFinding(hasNoPosition(), Cause.OFFSETS_REMOVED);
                 assessTransfer();
@@ -173,9 +177,14 @@ final class MoveAssessor {
                 && (local.getActive() || stopped);
     }
 
-    /** Returns whether the target withholds offsets until a move, and the group has stopped at the other sites. */
+    /** Returns whether the target's position in a conflict may have passed unread records, and the caller has not accepted that. */
+    boolean mayResolutionSkip(Set<State> acceptedStates) {
+        return local.getPassedConflictSitesCount() > 0 && !acceptedStates.contains(State.CONFLICT);
+    }
+
+    /** Returns whether the target withholds offsets or doubts a run until a move, and the group has stopped at the other sites. */
     boolean canConfirmMove() {
-        return (local.getDeletionPending() || local.getOffsetsProtected())
+        return (local.getDeletionPending() || local.getOffsetsProtected() || local.getLaterRunUnaccepted())
                 && local.getConflictSitesCount() == 0
                 && listActiveSources().isEmpty();
     }

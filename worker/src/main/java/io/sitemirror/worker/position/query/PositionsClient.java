@@ -7,6 +7,7 @@ import io.sitemirror.worker.link.StatusRequest;
 import io.sitemirror.worker.link.Transport;
 import io.sitemirror.worker.position.core.TranslationState;
 import io.sitemirror.worker.position.wire.MessageCompression;
+import io.sitemirror.worker.proto.GroupSummary;
 import io.sitemirror.worker.proto.PositionsRequest;
 import io.sitemirror.worker.proto.PositionsResponse;
 import io.sitemirror.worker.runtime.DaemonThreads;
@@ -27,6 +28,7 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The blocking client behind the {@code positions} and {@code failover} commands. It talks to one site's workers. */
 public final class PositionsClient {
@@ -80,12 +82,20 @@ public final class PositionsClient {
                                 position.getCommittedOffset(),
                                 TranslationState.valueOf(position.getState()),
                                 position.getMissingRecordCount(),
-                                position.getSource().equals(site)
-                                        ? Long.valueOf(0)
-                                        : summary.getAgeMsMap().get(position.getSource()),
+                                findAgeMs(summary, position),
                                 List.copyOf(position.getConflictSitesList()))))
                 .sorted(Comparator.comparing(PositionReport::topic).thenComparingInt(PositionReport::partition))
                 .toList();
+    }
+
+    /** The commits that a rewind has lowered have an unknown age. */
+    private @Nullable Long findAgeMs(GroupSummary summary, GroupSummary.Position position) {
+        if (position.getRewound()) {
+            return null;
+        }
+        return position.getSource().equals(site)
+                ? Long.valueOf(0)
+                : summary.getAgeMsMap().get(position.getSource());
     }
 
     /** Reports what a start of the matching groups at this site would do now. It waits only for the seeds that it causes. */

@@ -14,6 +14,9 @@ public record Verdict(List<Finding> findings) {
         CONFLICT(
                 State.CONFLICT,
                 "It consumes independently at %s. Stop it at all sites but one, and run 'sitemirror failover --to' that site; with --from, a conflict that involves a third site is left unchanged."),
+        CONFLICT_WOULD_SKIP(
+                State.CONFLICT,
+                "It consumes independently at several sites, and may have started here beyond its position at %s, so the records between the two may be unprocessed. Move it there, or end the conflict with 'sitemirror reset-offsets'. To keep the target's position, run 'sitemirror failover --accept conflict'."),
         ACTIVE_AT_SOURCE(State.ACTIVE_AT_SOURCE, "It has members or recent commits at %s. Stop it there."),
         REJECTED(State.REJECTED, "The brokers refuse its positions. Correct the cause that 'sitemirror status' names."),
         NEVER_COMMITTED(

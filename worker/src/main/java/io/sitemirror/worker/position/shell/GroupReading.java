@@ -137,6 +137,11 @@ final class GroupReading {
         return CommandRules.isProtected(group, row.position(), view.select(row.tracked()));
     }
 
+    /** See {@link CommandRules#listPassedParticipants}. */
+    List<String> listPassedParticipants(Row row) {
+        return CommandRules.listPassedParticipants(group, row.position(), view.select(row.tracked()));
+    }
+
     boolean mayHaveClientSidePattern() {
         return subscribes() && group.getFacts().patterns().isEmpty();
     }

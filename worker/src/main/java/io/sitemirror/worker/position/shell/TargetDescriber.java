@@ -4,6 +4,7 @@ import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.offsetsync.LocalPosition;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.position.core.Checkpoint;
+import io.sitemirror.worker.position.core.CommandRules;
 import io.sitemirror.worker.position.core.GroupFacts;
 import io.sitemirror.worker.position.core.Position;
 import io.sitemirror.worker.position.core.TranslationState;
@@ -24,6 +25,7 @@ import org.apache.kafka.common.TopicPartition;
 final class TargetDescriber {
     private final Set<String> sources = new TreeSet<>();
     private final Set<String> conflictSites = new TreeSet<>();
+    private final Set<String> passedConflictSites = new TreeSet<>();
     private final Set<String> commitSources = new TreeSet<>();
     private final Set<String> clampedTopics = new TreeSet<>();
     private final Set<String> activeClampedTopics = new TreeSet<>();
@@ -80,8 +82,11 @@ final class TargetDescriber {
         describeStreamsState();
         return summary.putAllAgeMs(agesMs)
                 .setDeletedRecordCount(countDeletedRecords())
+                .setLaterRunUnaccepted(
+                        CommandRules.hasUnacceptedRun(reading.group, reading.group.owner.clock.getCurrentTimeMillis()))
                 .addAllSources(sources)
                 .addAllConflictSites(conflictSites)
+                .addAllPassedConflictSites(passedConflictSites)
                 .addAllCommitSources(commitSources)
                 .addAllClampedTopics(clampedTopics)
                 .addAllActiveClampedTopics(activeClampedTopics)
@@ -107,6 +112,7 @@ final class TargetDescriber {
                 .setCommittedOffset(committedOffset)
                 .setState(row.tracked().state.name())
                 .addAllConflictSites(row.tracked().conflictSites)
+                .setRewound(row.tracked().rewoundEndOffset != 0)
                 .setMissingRecordCount(copyEnd == null ? 0 : Math.max(0, originOffset - copyEnd.offset()))
                 .build();
     }
@@ -136,6 +142,9 @@ final class TargetDescriber {
         countPosition(state);
         sources.add(row.tracked().source);
         conflictSites.addAll(row.tracked().conflictSites);
+        if (row.selection().isConflict()) {
+            passedConflictSites.addAll(reading.listPassedParticipants(row));
+        }
         if (state == TranslationState.NO_PARTITION) {
             firstMissingPartitions.merge(row.getTopic(), partition.partition(), Math::min);
             summary.setFinalClampCount(summary.getFinalClampCount() + (isClampedToCopyEnd(row) ? 1 : 0));
