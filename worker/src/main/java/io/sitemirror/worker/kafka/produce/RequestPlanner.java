@@ -31,11 +31,16 @@ final class RequestPlanner<T> {
     private final class Lane {
         private final ArrayDeque<Batch<T>> batches = new ArrayDeque<>();
         private final InFlightLimit limit = new InFlightLimit();
+        private final BatchCountLimit batchLimit = new BatchCountLimit();
         private long size;
         private long inFlightSize;
 
         boolean hasRoom() {
-            return limit.getInFlightCount() < limit.getLimit();
+            return limit.getInFlightCount() < limit.getLimit() && getAvailableBatchCount() > 0;
+        }
+
+        int getAvailableBatchCount() {
+            return batchLimit.getAvailableCount(batches.size());
         }
 
         void addBatch(Batch<T> batch) {
@@ -117,6 +122,7 @@ final class RequestPlanner<T> {
     /** The slow partitions finish last, so a backlog of the others must not take all connections either. */
     private boolean isSuspectLaneStarving() {
         return !suspectLane.batches.isEmpty()
+                && suspectLane.hasRoom()
                 && suspectLane.limit.getInFlightCount() < InFlightLimit.MIN_COUNT
                 && regularLane.limit.getInFlightCount() >= InFlightLimit.MIN_COUNT;
     }
@@ -174,6 +180,8 @@ final class RequestPlanner<T> {
         private final long queueingNanos;
         private boolean countsTowardsLimit = true;
         private long size;
+        private int batchCount;
+        private boolean reachedBatchLimit;
 
         private Plan(Lane lane, @Nullable IntSet probedIds, int laneConnectionCount) {
             this.lane = lane;
@@ -211,22 +219,28 @@ final class RequestPlanner<T> {
 
         /** Passes the request's batches to {@code tryAdd} until that returns false. It must accept the first. */
         void takeBatches(Predicate<T> tryAdd) {
+            int maxBatchCount = probedIds == null ? lane.getAvailableBatchCount() : BatchCountLimit.MIN_COUNT;
             for (Iterator<Batch<T>> batches = lane.batches.iterator(); batches.hasNext(); ) {
                 Batch<T> batch = batches.next();
                 if (probedIds != null && detector.hasOtherSuspect(batch.replicaIds(), probedIds)) {
                     continue;
                 }
-                if (!tryAdd.test(batch.item())) {
+                reachedBatchLimit = batchCount == maxBatchCount;
+                if (reachedBatchLimit || !tryAdd.test(batch.item())) {
                     break;
                 }
                 batches.remove();
                 lane.size -= batch.size();
                 size += batch.size();
+                batchCount++;
                 for (int replicaId : batch.replicaIds()) {
                     brokerIds.add(replicaId);
                 }
             }
-            lane.inFlightSize += probedIds == null ? size : 0;
+            if (probedIds == null) {
+                lane.inFlightSize += size;
+                lane.batchLimit.addBatches(batchCount);
+            }
             unloaded = lane.inFlightSize + overdueSize <= (long) InFlightLimit.MIN_COUNT * FULL_REQUEST_SIZE;
         }
 
@@ -240,6 +254,7 @@ final class RequestPlanner<T> {
                 boolean hasBacklog = answered && lane.size > 0 && size + lane.size > FULL_REQUEST_SIZE;
                 lane.limit.recordResponse(
                         startNanos, unloaded, nowNanos, hasBacklog ? (double) maxSize / FULL_REQUEST_SIZE : 0);
+                lane.batchLimit.recordResponse(startNanos, nowNanos, answered && reachedBatchLimit ? batchCount : 0);
             }
             overdueSize -= countsTowardsLimit ? 0 : size;
             releaseLimit();
@@ -266,6 +281,7 @@ final class RequestPlanner<T> {
                 countsTowardsLimit = false;
                 lane.limit.removeRequest();
                 lane.inFlightSize -= size;
+                lane.batchLimit.removeBatches(batchCount);
             }
         }
     }

@@ -2,7 +2,6 @@ package io.sitemirror.worker.kafka.produce;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sitemirror.testing.KnownBug;
 import io.sitemirror.worker.testing.ManualScheduler;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -101,12 +100,29 @@ class RequestPlannerTest {
         advanceMillis(30_000);
 
         assertThat(countAppends()).isGreaterThan(10_000);
-        KnownBug.expectFailure(
-                "appends-block-local-writes",
-                "request latency",
-                () -> assertThat(leaders.get(0).maxRequestLatencyMs)
-                        .as("request latency")
-                        .isLessThan(1200));
+        assertThat(leaders.get(0).maxRequestLatencyMs).isLessThan(1200);
+    }
+
+    @Test
+    void batchLimitCostsAtMostEightRoundTripsWhereTheLatencyHasOtherCauses() {
+        latencyMsByBroker = brokerId -> brokerId == 0 ? 2000 : 0;
+        startPartitions(2500, 1, 1000, 200);
+        advanceMillis(60_000);
+
+        assertThat(partitions)
+                .allMatch(partition -> partition.appendCount >= 3 && partition.maxLatencyMs < 9 * 2000 + 400);
+    }
+
+    @Test
+    void batchLimitDoesNotDelayATimelyLeader() {
+        latencyMsByBroker = brokerId -> 50;
+        startPartitions(2500, 1, 1000, 200);
+        advanceMillis(3000);
+
+        resetStatistics();
+        advanceMillis(10_000);
+
+        assertThat(partitions).allMatch(partition -> partition.appendCount > 0 && partition.maxLatencyMs <= 150);
     }
 
     @Test
