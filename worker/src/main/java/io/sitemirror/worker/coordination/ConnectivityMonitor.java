@@ -14,7 +14,7 @@ import java.util.Set;
  * only 1 plus the number of unreachable sites.
  */
 final class ConnectivityMonitor {
-    /** The worker cannot reach a site that a local peer reaches, or it reaches no worker at all. */
+    /** The worker cannot reach a site or broker that a local peer reaches, or it reaches no worker at all. */
     static final int DISCONNECTED_PENALTY = Integer.MAX_VALUE;
 
     /** Longer than the workers of a wide site need to connect one after another. */
@@ -36,6 +36,7 @@ final class ConnectivityMonitor {
     void onTick(
             Collection<String> otherSites,
             List<String> reachableSites,
+            Set<Integer> reachableBrokerIds,
             List<Announcement> peerHeartbeats,
             boolean needsLocalPeer) {
         Set<String> sites = new HashSet<>(reachableSites);
@@ -43,7 +44,9 @@ final class ConnectivityMonitor {
         sitesReachableByAnyWorker = sites;
         int currentPenalty = 0;
         if ((peerHeartbeats.isEmpty() && reachableSites.isEmpty())
-                || sites.stream().anyMatch(site -> otherSites.contains(site) && !reachableSites.contains(site))) {
+                || sites.stream().anyMatch(site -> otherSites.contains(site) && !reachableSites.contains(site))
+                || peerHeartbeats.stream()
+                        .anyMatch(peer -> !reachableBrokerIds.containsAll(peer.getReachableBrokerIdsList()))) {
             currentPenalty = DISCONNECTED_PENALTY;
         } else if (peerHeartbeats.isEmpty() && needsLocalPeer) {
             currentPenalty = 1 + otherSites.size() - reachableSites.size();

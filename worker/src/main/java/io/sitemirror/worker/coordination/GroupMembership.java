@@ -1,6 +1,7 @@
 package io.sitemirror.worker.coordination;
 
 import io.sitemirror.worker.config.MirrorConfig;
+import io.sitemirror.worker.kafka.BrokerProber;
 import io.sitemirror.worker.kafka.KafkaClients;
 import io.sitemirror.worker.kafka.KafkaEventLoop;
 import io.sitemirror.worker.kafka.membership.BrokerGroupProtocol;
@@ -72,6 +73,7 @@ public final class GroupMembership implements Membership, AutoCloseable {
                         problems,
                         warmUp::getCapacityPercent,
                         warmUp::isCopyingBacklog,
+                        BrokerProber.start(eventLoop)::getReachableIds,
                         ProbeRoute.create(clients::getShardEventLoops)),
                 registry,
                 new BrokerGroupProtocol(eventLoop, GROUP_ID, self.address().toString()),

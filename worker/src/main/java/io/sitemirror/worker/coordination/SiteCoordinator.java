@@ -98,7 +98,11 @@ final class SiteCoordinator {
         configCheck.onTick(configDigests, failureDetector.getPeerStates(), member.isStandby());
         if (member.getAssignment() != null) {
             connectivity.onTick(
-                    remoteSites.keySet(), getReachableSites(), failureDetector.getHeartbeats(), needsLocalPeer());
+                    remoteSites.keySet(),
+                    getReachableSites(),
+                    context.reachableBrokerIds().get(),
+                    failureDetector.getHeartbeats(),
+                    needsLocalPeer());
         }
         member.setConnectivityPenalty(connectivity.getPenalty());
         member.checkWeight();
@@ -234,6 +238,7 @@ final class SiteCoordinator {
         heartbeatAnnouncer.publish(announcement
                 .setCoordinatorReachable(member.isCoordinatorReachable())
                 .addAllReachableSites(getReachableSites())
+                .addAllReachableBrokerIds(context.reachableBrokerIds().get())
                 .setCapacityPercent(context.capacityPercent().getAsInt())
                 .setDelayMs(announcedDelayMs)
                 .setStartDelayMs(announcedStartDelayMs)

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 
 /** What the state machines of one worker share. */
 record WorkerContext(
@@ -20,6 +21,7 @@ record WorkerContext(
         ProblemRegistry problems,
         IntSupplier capacityPercent,
         BooleanSupplier isCopyingBacklog,
+        Supplier<Set<Integer>> reachableBrokerIds,
         ProbeRoute probeRoute) {
     /** Returns the other sites of the current configuration. */
     Set<String> getOtherSites() {

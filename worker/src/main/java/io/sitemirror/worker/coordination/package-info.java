@@ -14,7 +14,7 @@
  *
  * <p>Each worker receives a heartbeat every 250 ms from three others, and removes a failed one from the group, which is
  * faster than the session timeout of 6 s. A worker evicts a silent peer only a few times, so that a blocked port does
- * not cause endless rebalances. A worker that is cut off from a site which its peers reach gives up its shards.
+ * not cause endless rebalances. A worker that is cut off from a site or broker which its peers reach gives up its shards.
  *
  * <p>Each worker measures how long work waits for its threads, and sends that in its heartbeats. One that is much slower
  * than its peers keeps a quarter of its share, or leaves the group unless it is the last member. See {@code ShardWeight}.

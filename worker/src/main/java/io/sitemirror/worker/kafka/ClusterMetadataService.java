@@ -83,8 +83,12 @@ final class ClusterMetadataService {
 
     /** Creates the service of an event loop that has not started. */
     static ClusterMetadataService create(KafkaEventLoop eventLoop, ObservableValue<ClusterView> view) {
+        return new ClusterMetadataService(eventLoop, createLister(eventLoop), view);
+    }
+
+    static BrokerLister createLister(KafkaEventLoop eventLoop) {
         BrokerClient brokers = eventLoop.getBrokerClient();
-        BrokerLister lister = new BrokerLister() {
+        return new BrokerLister() {
             @Override
             public List<Node> getKnownNodes() {
                 return brokers.getMetadata().fetch().nodes();
@@ -100,7 +104,6 @@ final class ClusterMetadataService {
                         failure -> onFailure.run());
             }
         };
-        return new ClusterMetadataService(eventLoop, lister, view);
     }
 
     /**

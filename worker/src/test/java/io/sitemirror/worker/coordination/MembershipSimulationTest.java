@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Durations are in virtual time and include the announcement to a site with a round trip of 90 ms. */
@@ -116,6 +117,31 @@ class MembershipSimulationTest {
         assertThat(north.getAssignment().workers())
                 .doesNotContain(isolated.membership().getSelf());
         assertThat(isolated.getAssignment("north")).isEqualTo(north.getAssignment());
+    }
+
+    @Test
+    void workerThatAloneCannotReachABrokerGivesUpItsShardsUntilItCan() {
+        Site north = startSite(WORKER_COUNT);
+        WorkerInfo isolated = north.getWorker(2).membership().getSelf();
+        north.reachableBrokerIds = index -> index == 2 ? Set.of(0, 2) : Set.of(0, 1, 2);
+        deployment.advanceMillis(25_000);
+        assertThat(ShardPools.getOwners(north.getAssignment()).values()).noneMatch(owners -> owners.contains(isolated));
+
+        north.reachableBrokerIds = index -> Set.of(0, 1, 2);
+        deployment.advanceMillis(25_000);
+        assertThat(north.getAssignment().positionOwners()).contains(isolated);
+    }
+
+    @Test
+    void brokerThatNoWorkerReachesMovesNoShard() {
+        Site north = startSite(WORKER_COUNT);
+        int generation = north.coordinator.getGeneration();
+        north.reachableBrokerIds = index -> index == 2 ? Set.of(0, 2) : Set.of(0, 1, 2);
+        deployment.advanceMillis(5_000);
+        north.reachableBrokerIds = index -> Set.of(0, 2);
+        deployment.advanceMillis(60_000);
+
+        assertThat(north.coordinator.getGeneration()).isEqualTo(generation);
     }
 
     @Test

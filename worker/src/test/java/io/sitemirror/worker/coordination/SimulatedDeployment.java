@@ -15,8 +15,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
@@ -93,6 +95,9 @@ final class SimulatedDeployment {
         /** By worker index, how long a probe waits for the shards' threads. If negative, it cannot start. */
         IntUnaryOperator probeDelayMs = index -> 0;
 
+        /** By worker index. */
+        IntFunction<Set<Integer>> reachableBrokerIds = index -> Set.of(0, 1, 2);
+
         int backlogWorkerIndex = -1;
 
         private final Map<Integer, Worker> workers = new TreeMap<>();
@@ -127,6 +132,7 @@ final class SimulatedDeployment {
                     new ProblemRegistry(),
                     capacityPercent,
                     () -> index == backlogWorkerIndex,
+                    () -> reachableBrokerIds.apply(index),
                     onDone -> {
                         int delayMs = probeDelayMs.applyAsInt(index);
                         if (delayMs >= 0) {

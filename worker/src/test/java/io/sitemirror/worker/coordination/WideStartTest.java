@@ -109,6 +109,7 @@ class WideStartTest {
                         problems,
                         () -> WarmUp.FULL_CAPACITY_PERCENT,
                         () -> false,
+                        Set::of,
                         ProbeRoute.create(List::of)),
                 new InMemorySiteRegistry(worker.site),
                 coordinators
