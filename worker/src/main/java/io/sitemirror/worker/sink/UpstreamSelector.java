@@ -53,6 +53,9 @@ final class UpstreamSelector implements PeerSearch.Listener {
     private static final long MAX_CURRENT_LAG_NANOS = Duration.ofSeconds(1).toNanos();
     private static final long MIN_IDLE_NANOS = Duration.ofSeconds(2).toNanos();
 
+    /** A late worker makes all partitions lag at once, and their checks would make it late again. */
+    private static final long LAG_CHECK_INTERVAL_NANOS = Duration.ofMinutes(1).toNanos();
+
     private final SinkContext context;
     private final RecordQueue queue;
     private final PartitionProblems problems;
@@ -115,8 +118,14 @@ final class UpstreamSelector implements PeerSearch.Listener {
     /** Whether an audit has followed the deletion of the origin topic, after which no gap requests one. */
     private boolean endAudited;
 
-    /** The copy has lagged, and no peer has been asked since then whether it got further than the origin's log now ends. */
+    /** The peers must be asked, or asked again, whether they got further than the origin's log now ends. */
     private boolean tailUnchecked = true;
+
+    /** The copy has lagged since they were last asked that. */
+    private boolean hasLagged;
+
+    /** When they were last asked that, or null if the origin has stalled or a peer has sent records since. */
+    private @Nullable Long tailCheckNanos;
 
     /** Whether the search is that check. The peer's lost tails of earlier times also extend beyond the copy's end. */
     private boolean checksTail;
@@ -335,7 +344,7 @@ final class UpstreamSelector implements PeerSearch.Listener {
     /** Ends the following of a peer once the origin serves the partition again, or once another peer has its turn. */
     void returnToConnectedOrigin() {
         if (context.scheduler().getNanoTime() - queue.getCaughtUpNanos() > MAX_CURRENT_LAG_NANOS) {
-            tailUnchecked = true;
+            hasLagged = true;
             idleSinceNanos = context.scheduler().getNanoTime();
         }
         updateRelay();
@@ -394,6 +403,7 @@ final class UpstreamSelector implements PeerSearch.Listener {
             retryImmediately();
             endAudited = false;
             boolean stalled = queue.takeOriginStall();
+            tailCheckNanos = stalled ? null : tailCheckNanos;
             if (stalled || isTailCheckDue()) {
                 startSearch(createRequest(stalled ? Verdict.NONE : Verdict.ACCEPTED, null, null), null, false);
                 checksTail = !stalled;
@@ -430,6 +440,7 @@ final class UpstreamSelector implements PeerSearch.Listener {
         }
         replacedPosition = gap != null && queue.isServedByPeer() ? gap.position() : null;
         streamPeer = query.peer();
+        tailCheckNanos = null;
         following &= gap == null;
         relayed &= gap == null;
         stream = subscription;
@@ -555,7 +566,7 @@ final class UpstreamSelector implements PeerSearch.Listener {
     private boolean isTailCheckDue() {
         long nowNanos = context.scheduler().getNanoTime();
         // The request tells the peer that the origin has accepted the position.
-        if (!tailUnchecked || queue.getCopiedPosition() == null || !isServedByOrigin()) {
+        if (!(tailUnchecked || isLagCheckDue(nowNanos)) || queue.getCopiedPosition() == null || !isServedByOrigin()) {
             return false;
         }
         if (idleOffset != queue.getCopiedOffset()) {
@@ -567,8 +578,21 @@ final class UpstreamSelector implements PeerSearch.Listener {
             return false;
         }
         tailUnchecked = false;
+        hasLagged = false;
+        tailCheckNanos = nowNanos;
         idleSinceNanos = nowNanos;
         return true;
+    }
+
+    private boolean isLagCheckDue(long nowNanos) {
+        return hasLagged
+                && (tailCheckNanos == null
+                        || nowNanos - tailCheckNanos >= LAG_CHECK_INTERVAL_NANOS
+                        || context.peers()
+                                                .getConnectionChangeNanos(
+                                                        queue.getOrigin().site())
+                                        - tailCheckNanos
+                                > 0);
     }
 
     private int getIndex() {
