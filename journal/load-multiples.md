@@ -43,3 +43,10 @@ With hosts that withhold half of the CPU from one machine in twenty, about 15% o
 
 Ten times the load would need brokers without such neighbors, about 100 of 6 vCPUs per site at the same utilization, and about 20 workers. That is an extrapolation.
 The workers' requests [grow with workers times brokers](scaling.md), and `__consumer_offsets` would need more than its 50 partitions, because one partition is the unit of a position transaction.
+
+## Questions after the work on slow machines
+
+1. Do twice and four times the load now hold every promise? If not, which resource prevents it?
+2. Does one gateway carry 1,000 members through an automatic switch and the failback, with 40 brokers per site?
+
+The smallest deployment that has kept up with four times the load had 40 brokers of 6 vCPUs and eight workers per site, so these runs use it too.

@@ -217,6 +217,24 @@ public final class TopicAdmin {
         });
     }
 
+    /** Returns the number of brokers that are up. */
+    public int countBrokers() {
+        return getResult(admin.describeCluster().nodes()).size();
+    }
+
+    /** Waits for up to {@link #DESCRIBE_TIMEOUT_MS} until the leaders have opened the logs of the new topics. */
+    public void waitForLeaders(Map<String, Integer> partitionCounts) {
+        Map<TopicPartition, OffsetSpec> specs = new HashMap<>();
+        partitionCounts.forEach((name, partitionCount) -> IntStream.range(0, partitionCount)
+                .forEach(index -> specs.put(new TopicPartition(name, index), OffsetSpec.earliest())));
+        // The sink reports a partition that stays unavailable.
+        getResult(admin.listOffsets(specs, new ListOffsetsOptions().timeoutMs(DESCRIBE_TIMEOUT_MS))
+                .all()
+                .toCompletionStage()
+                .exceptionally(failure -> Map.of())
+                .toCompletableFuture());
+    }
+
     /** Throws unless the cluster would create {@code topic}. */
     public void validateTopic(NewTopic topic) {
         validateTopic(admin, topic);

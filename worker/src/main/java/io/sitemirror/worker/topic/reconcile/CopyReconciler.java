@@ -44,10 +44,6 @@ import org.slf4j.LoggerFactory;
 final class CopyReconciler {
     private static final Logger LOG = LoggerFactory.getLogger(CopyReconciler.class);
 
-    /** A controller rejects a request of more than 10,000 metadata records: one per partition and one per config. */
-    private static final int MAX_RECORDS_PER_CREATION = 4_000;
-
-    private static final int CONFIG_RECORDS_PER_TOPIC = 25;
     private static final long REINSPECTION_INTERVAL_NANOS =
             Duration.ofSeconds(30).toNanos();
 
@@ -155,7 +151,7 @@ final class CopyReconciler {
         entries.add(histories.recordFilter(state, context.config().get(), System.currentTimeMillis()));
         histories.recordConfig(context.config().get(), context.nanoClock().getAsLong());
         storeEntries(entries);
-        createInBatches(missingCopies, transfers.missingNames());
+        CreationPacer.createInBatches(context, missingCopies, batch -> createCopies(batch, transfers.missingNames()));
     }
 
     /**
@@ -427,29 +423,11 @@ final class CopyReconciler {
         return new Copy(copy.topic().withHistory(copy.topic().history().withCompactionPaused(paused)));
     }
 
-    private void createInBatches(Map<String, OriginTopic> origins, Set<String> reservedNames) {
-        Map<String, OriginTopic> batch = new TreeMap<>();
-        int batchRecordCount = 0;
-        for (Map.Entry<String, OriginTopic> entry : origins.entrySet()) {
-            int recordCount = entry.getValue().partitionCount() + CONFIG_RECORDS_PER_TOPIC;
-            if (batchRecordCount + recordCount > MAX_RECORDS_PER_CREATION) {
-                createCopies(batch, reservedNames);
-                batch.clear();
-                batchRecordCount = 0;
-            }
-            batch.put(entry.getKey(), entry.getValue());
-            batchRecordCount += recordCount;
-        }
-        createCopies(batch, reservedNames);
-    }
-
-    /** The copies in {@code reservedNames} do not become writable yet. */
-    private void createCopies(Map<String, OriginTopic> origins, Set<String> reservedNames) {
-        if (origins.isEmpty()) {
-            return;
-        }
+    /** Returns the names of the created copies. Those in {@code reservedNames} do not become writable yet. */
+    private Set<String> createCopies(Map<String, OriginTopic> origins, Set<String> reservedNames) {
         List<CatalogEntry> entries = new ArrayList<>();
-        configurator.createCopies(origins).forEach((name, copy) -> {
+        var copies = configurator.createCopies(origins);
+        copies.forEach((name, copy) -> {
             OriginTopic origin = Objects.requireNonNull(origins.get(name));
             LOG.info("Created topic {} with {} partitions", name, origin.partitionCount());
             entries.add(new Local(name, copy.topicId(), origin.partitionCount(), Map.of()));
@@ -466,6 +444,7 @@ final class CopyReconciler {
             }
         });
         storeEntries(entries);
+        return copies.keySet();
     }
 
     private void storeEntries(List<CatalogEntry> entries) {

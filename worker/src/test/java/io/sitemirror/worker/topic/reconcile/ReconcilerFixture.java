@@ -79,6 +79,10 @@ final class ReconcilerFixture implements AutoCloseable {
     final CatalogStore store = startStore("harbor", config);
     private final KafkaEventLoop eventLoop = clients.startEventLoop("lister");
     Duration clockOffset = Duration.ZERO;
+
+    /** What each reading of the clock adds to {@link #clockOffset}. */
+    Duration clockStep = Duration.ZERO;
+
     final Map<String, CopyLimits> limitsByOriginName = new HashMap<>();
     final Set<String> namesWithoutFormerRecords = new HashSet<>();
     private final ReconcilerContext context = new ReconcilerContext(
@@ -89,7 +93,7 @@ final class ReconcilerFixture implements AutoCloseable {
             new CycleProblems("harbor", problems),
             (topicId, origin) -> limitsByOriginName.getOrDefault(origin.name(), CopyLimits.NONE),
             copy -> !namesWithoutFormerRecords.contains(copy.name()),
-            () -> System.nanoTime() + clockOffset.toNanos());
+            this::readClock);
     private final TopicDiscovery discovery = new TopicDiscovery(context);
     private final ClusterSettingsCache settings = new ClusterSettingsCache(admin, context.nanoClock());
     private final CopyAdmission admission = new CopyAdmission(context, settings, () -> "User:worker");
@@ -259,6 +263,11 @@ final class ReconcilerFixture implements AutoCloseable {
     void replaceLeader() {
         compactionPauses.clear();
         copyReconciler = createCopyReconciler();
+    }
+
+    private long readClock() {
+        clockOffset = clockOffset.plus(clockStep);
+        return System.nanoTime() + clockOffset.toNanos();
     }
 
     private CopyReconciler createCopyReconciler() {
