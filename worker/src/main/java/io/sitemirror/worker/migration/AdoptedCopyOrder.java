@@ -45,8 +45,9 @@ record AdoptedCopyOrder(PeerRecordAdopter.PeerClient peers, AdoptedRecordsReques
     private static boolean isEarlierWithoutCommonStart(AdoptedRecordsResponse first, AdoptedRecordsResponse second) {
         boolean disjoint = first.getOriginEndOffset() <= estimateOriginStart(second)
                 || second.getOriginEndOffset() <= estimateOriginStart(first);
-        return (disjoint && hasRecord(first) && hasRecord(second))
-                        || first.getFirstTimestamp() == second.getFirstTimestamp()
+        boolean usesCounts = (disjoint && hasRecord(first) && hasRecord(second))
+                || first.getFirstTimestamp() == second.getFirstTimestamp();
+        return usesCounts
                 ? estimateOriginStart(first) < estimateOriginStart(second)
                 : first.getFirstTimestamp() < second.getFirstTimestamp();
     }

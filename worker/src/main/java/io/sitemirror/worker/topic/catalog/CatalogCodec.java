@@ -176,13 +176,7 @@ final class CatalogCodec {
                                 copy.getCompactionPaused())));
             }
             case ADOPTION -> decodeAdoption(message.getAdoption());
-            case IMPORTED_ACL ->
-                new ImportedAcl(
-                        message.getImportedAcl().getOriginSite(),
-                        TopicCodec.decodeAcl(message.getImportedAcl().getRule()),
-                        Set.copyOf(message.getImportedAcl().getOtherSitesList()),
-                        Map.copyOf(message.getImportedAcl().getCatalogIdsMap()),
-                        message.getImportedAcl().getProtectsFormerRecords());
+            case IMPORTED_ACL -> decodeImportedAcl(message.getImportedAcl());
             case REQUIRED_BATCH_SIZE ->
                 new RequiredBatchSize(
                         message.getRequiredBatchSize().getName(),
@@ -191,14 +185,7 @@ final class CatalogCodec {
                 new CompactionSuspension(
                         message.getCompactionSuspension().getName(),
                         message.getCompactionSuspension().getNonce());
-            case KEPT_LIMITS -> {
-                CatalogRecord.KeptLimits kept = message.getKeptLimits();
-                yield new KeptLimits(
-                        kept.getName(),
-                        TopicIds.fromProto(kept.getTopicId()),
-                        Map.copyOf(kept.getLimitsMap()),
-                        Map.copyOf(kept.getSeparatesLimits() ? kept.getFormerLimitsMap() : kept.getLimitsMap()));
-            }
+            case KEPT_LIMITS -> decodeKeptLimits(message.getKeptLimits());
             case RETENTION_MARGIN -> new CatalogEntry.RetentionMargin(message.getRetentionMargin());
             case LISTED_SITE -> new CatalogEntry.ListedSite(message.getListedSite());
             case TOPIC_FILTER -> decodeFilter(message.getTopicFilter());
@@ -229,6 +216,23 @@ final class CatalogCodec {
                         Set.copyOf(message.getFormerReaders().getPrincipalsList()));
             case ENTRY_NOT_SET -> throw new IOException("Unknown type of catalog entry");
         };
+    }
+
+    private static CatalogEntry decodeImportedAcl(CatalogRecord.ImportedAcl message) throws IOException {
+        return new ImportedAcl(
+                message.getOriginSite(),
+                TopicCodec.decodeAcl(message.getRule()),
+                Set.copyOf(message.getOtherSitesList()),
+                Map.copyOf(message.getCatalogIdsMap()),
+                message.getProtectsFormerRecords());
+    }
+
+    private static CatalogEntry decodeKeptLimits(CatalogRecord.KeptLimits message) {
+        return new KeptLimits(
+                message.getName(),
+                TopicIds.fromProto(message.getTopicId()),
+                Map.copyOf(message.getLimitsMap()),
+                Map.copyOf(message.getSeparatesLimits() ? message.getFormerLimitsMap() : message.getLimitsMap()));
     }
 
     private static CatalogEntry decodeFormerAcls(CatalogRecord.FormerAcls message) throws IOException {
