@@ -12,6 +12,8 @@ One copy passes the gap unanswered. The other has a longer lost tail, returns, a
 **Wrong guess.** The first version compared the segment with all earlier ones. A tail that returns after two unclean elections overlaps an older segment too, so the rule applied in 204 of 1,107 seeds of `runUncleanElections`, and seed 700019 then waited for its peer without a reason.
 With only the previous segment it applies in 13 of those 204, and all 204 pass. So do the 6 of 2,370 seeds of the other two simulations in which the first version applied.
 
-**What remains.** In the same history, the peer appends the returning copy's longer tail after the replacement, because its ID seems to continue the reused one. In a compacted topic, those older values then win. That did not change with the fix, and no fix was tried.
+**A late tail.** In the same history, the peer appended the returning copy's longer tail after the replacement, because its ID seemed to continue the reused one. In a compacted topic, those older values won.
+The peer's own segments contradict that order: an earlier one has more of the tail than its last record follows. Timestamps then decide, as for a tail that has returned to the origin, and the older records are reported with `records_only_at_peer`.
+That rule applies in 8 of the 1,100 seeds of `runUncleanElections` from 700,000 on, which all pass. Usually the peer now [waits](../silent-peer-wait.md) at the gap, and gets the tail in order.
 
-**Tests.** `PassedGapTest.holderSkipsNoReplacementThatItsPeerHasUnderAReusedId` failed before. `lostTailDoesNotFollowAReplacementWithAReusedId` is expected to fail.
+**Tests.** `PassedGapTest.holderSkipsNoReplacementThatItsPeerHasUnderAReusedId` and `lostTailDoesNotFollowAReplacementWithAReusedId` failed before.

@@ -82,6 +82,16 @@ final class CopyLineage {
         return findPassedEnd(index, true);
     }
 
+    /**
+     * Returns whether an earlier segment of the target has more of this one than its last record follows. The target has then left
+     * this history, even if a reused ID makes it look like a later one.
+     */
+    boolean precedesLastRecord(int index) {
+        HistoryPosition recordEnd = target.getLastRecordEnd();
+        long commonEnd = recordEnd == null ? UNKNOWN_OFFSET : findCommonEnd(index, recordEnd, true);
+        return commonEnd != UNKNOWN_OFFSET && findProvenEnd(index) > commonEnd;
+    }
+
     private long findPassedEnd(int index, boolean separatesEqualStarts) {
         List<HistoryPosition> ends = target.segmentEnds();
         // The origin may not have confirmed the position of a segment without records.

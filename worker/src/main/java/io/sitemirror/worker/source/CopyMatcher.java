@@ -312,7 +312,9 @@ final class CopyMatcher implements CopySearch {
                     unsent && hasTopic(index, position.topicId()) ? limitByReusedId(index, findProvenEnd(index)) : -1;
             if (provenEnd >= 0 && provenEnd < map.getSegmentEnd(index).offset()) {
                 probes.add(new Probe(
-                        order > 0 ? Purpose.TAIL : Purpose.TAIL_IF_LATER,
+                        order > 0 && (index == anchorIndex || !lineage.precedesLastRecord(index))
+                                ? Purpose.TAIL
+                                : Purpose.TAIL_IF_LATER,
                         index,
                         provenEnd == getStart(index).offset()
                                 ? getStart(index)

@@ -214,12 +214,9 @@ class PassedGapTest {
         sites.network.healAll();
         sites.advanceMillis(30_000);
 
-        expectFailure(
-                "reused-history-id",
-                "order at harbor",
-                () -> assertThat(partition.getCopiedNumbers(sites.harbor))
-                        .as("order at harbor")
-                        .isSorted());
+        partition.checkCopy(sites.harbor, false);
+        assertThat(partition.getCopiedNumbers(sites.harbor)).isSorted().endsWith(partition.getRecordCount() - 1);
+        assertThat(sites.harbor.getProblemKinds()).contains(Incident.RECORDS_ONLY_AT_PEER);
     }
 
     /** East has the longer lost tail, and Harbor has copied the replacement without it. */
