@@ -34,6 +34,7 @@ import org.apache.kafka.common.protocol.ApiMessage;
 /** Dispatches the requests of one client connection. Until the broker has accepted the client, it relays only SASL. */
 public final class ClientSession implements RequestHandler {
     private final SessionPositions positions = new SessionPositions();
+    private final ClientSoftware software = new ClientSoftware();
     private final SessionContext context;
     private final MetadataHandler metadata;
     private final TruncationSignals truncations;
@@ -53,7 +54,7 @@ public final class ClientSession implements RequestHandler {
         metadata = new MetadataHandler(context);
         TopicAccess access = new TopicAccess(metadata);
         PolicyResets resets = new PolicyResets();
-        truncations = new TruncationSignals(context);
+        truncations = new TruncationSignals(context, software);
         fetches = new FetchHandler(context, access, resets, truncations);
         offsetLists = new ListOffsetsHandler(context, access, resets);
         Handover handover = new Handover(context);
@@ -61,7 +62,7 @@ public final class ClientSession implements RequestHandler {
         offsetFetches = new OffsetFetchHandler(context, access, positions, handover, truncations);
         classicGroups = new ClassicGroupHandler(context, handover);
         consumerGroups = new ConsumerGroupHandler(context, metadata, handover);
-        produces = new ProduceHandler(context);
+        produces = new ProduceHandler(context, software);
         sasl = new SaslRelay(context);
     }
 
@@ -70,7 +71,7 @@ public final class ClientSession implements RequestHandler {
         ApiKeys api = request.getApi();
         if (api == ApiKeys.API_VERSIONS) {
             if (request.body() instanceof ApiVersionsRequestData client) {
-                truncations.recordClient(client);
+                software.recordClient(client);
             }
             return SupportedApis.listVersions(context, request, truncations.isSupported());
         }

@@ -17,6 +17,11 @@ final class ProducerIds {
     private static final int GENERATION_SHIFT = 40;
 
     private static final long GENERATION_MASK = (1L << (PREFIX_SHIFT - GENERATION_SHIFT)) - 1;
+    private static final long NUMBER_MASK = (1L << GENERATION_SHIFT) - 1;
+
+    /** It is odd and large, so that aliases differ, also from the consecutive numbers that release 0.3.0 has given out. */
+    private static final long ALIAS_STEP = 0x9E_3779_B97FL;
+
     private static final RandomGenerator RANDOM = new SecureRandom();
 
     private ProducerIds() {}
@@ -26,7 +31,9 @@ final class ProducerIds {
         return RANDOM.nextLong(1, Byte.MAX_VALUE + 1) << PREFIX_SHIFT | RANDOM.nextLong(1L << GENERATION_SHIFT);
     }
 
-    static long toBrokerId(Route route, long clientId) {
-        return clientId | (route.arrivalGeneration() & GENERATION_MASK) << GENERATION_SHIFT;
+    /** {@code aliasIndex} counts the gaps that the producer's sequence has at this site within the generation. */
+    static long toBrokerId(Route route, long clientId, int aliasIndex) {
+        return (clientId ^ (aliasIndex * ALIAS_STEP & NUMBER_MASK))
+                | (route.arrivalGeneration() & GENERATION_MASK) << GENERATION_SHIFT;
     }
 }

@@ -10,10 +10,7 @@ import io.sitemirror.gateway.numbering.VirtualOffsets;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
@@ -40,7 +37,6 @@ final class TruncationSignals {
     /** It is the same at all sites. Metadata has none, so nothing else causes a validation. */
     static final int LEADER_EPOCH = 0;
 
-    private static final Pattern VERSION = Pattern.compile("([0-9]{1,4})\\.([0-9]{1,4})");
     private static final long NO_POSITION = -1;
 
     /** A concurrent metadata response cancels a validation. */
@@ -77,29 +73,21 @@ final class TruncationSignals {
     private final Map<TopicPartition, Signal> signals = new HashMap<>();
 
     private final SessionContext context;
-    private boolean supported;
+    private final ClientSoftware software;
 
-    TruncationSignals(SessionContext context) {
+    TruncationSignals(SessionContext context, ClientSoftware software) {
+        this.software = software;
         this.context = context;
     }
 
-    /** Java consumers read the leader of a fetch response since release 3.7. */
-    void recordClient(ApiVersionsRequestData request) {
-        Matcher version = VERSION.matcher(request.clientSoftwareVersion());
-        supported = context.role() == ListenerRole.CONSUMERS
-                && request.clientSoftwareName().equals("apache-kafka-java")
-                && version.lookingAt()
-                && 10_000 * Integer.parseInt(version.group(1)) + Integer.parseInt(version.group(2)) >= 30_007;
-    }
-
     boolean isSupported() {
-        return supported;
+        return context.role() == ListenerRole.CONSUMERS && software.readsFetchLeader();
     }
 
     /** Answers the first fetch at a deleted position in {@code result}, or returns false if that must be out of range instead. */
     boolean startSignal(String topic, PartitionLog log, FetchPartition request, FetchedPartition result) {
         TopicPartition partition = new TopicPartition(topic, request.partition());
-        if (!supported || signals.containsKey(partition)) {
+        if (!isSupported() || signals.containsKey(partition)) {
             return false;
         }
         signals.put(partition, new Signal(context.site().lookup(), log, request.fetchOffset()));

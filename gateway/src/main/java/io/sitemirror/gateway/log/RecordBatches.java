@@ -24,6 +24,8 @@ public final class RecordBatches {
     private static final int MAGIC_INDEX = 16;
     private static final int CHECKSUM_INDEX = 17;
     private static final int PRODUCER_ID_INDEX = 43;
+    private static final int PRODUCER_EPOCH_INDEX = 51;
+    private static final int BASE_SEQUENCE_INDEX = 53;
     private static final int TRANSACTIONAL_FLAG = 0x10;
     private static final int CONTROL_FLAG = 0x20;
 
@@ -73,6 +75,14 @@ public final class RecordBatches {
 
     public static long getProducerId(ByteBuffer batch) {
         return batch.getLong(PRODUCER_ID_INDEX);
+    }
+
+    public static short getProducerEpoch(ByteBuffer batch) {
+        return batch.getShort(PRODUCER_EPOCH_INDEX);
+    }
+
+    public static int getBaseSequence(ByteBuffer batch) {
+        return batch.getInt(BASE_SEQUENCE_INDEX);
     }
 
     public static void setProducerId(ByteBuffer batch, long producerId) {

@@ -65,6 +65,7 @@ public final class ActiveSite implements AutoCloseable {
                         memory.getMembers(),
                         memory.getResets(),
                         new ClientPositions(),
+                        new KnownProducers(brokers::describeProducers),
                         startNanos));
     }
 

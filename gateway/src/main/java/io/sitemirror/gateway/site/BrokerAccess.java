@@ -24,6 +24,8 @@ import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.DisconnectException;
+import org.apache.kafka.common.message.DescribeProducersRequestData;
+import org.apache.kafka.common.message.DescribeProducersResponseData.ProducerState;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
@@ -38,6 +40,8 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.DescribeProducersRequest;
+import org.apache.kafka.common.requests.DescribeProducersResponse;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
@@ -106,6 +110,17 @@ final class BrokerAccess implements LogAccess, AutoCloseable {
     @Override
     public CompletableFuture<ByteBuffer> readBatches(PartitionLog log, long offset) {
         return readBatches(log, new Read(offset, READ_BYTES));
+    }
+
+    CompletableFuture<List<ProducerState>> describeProducers(int brokerId, TopicPartition partition) {
+        DescribeProducersRequest.Builder request =
+                new DescribeProducersRequest.Builder(new DescribeProducersRequestData());
+        request.addTopic(partition.topic()).partitionIndexes().add(partition.partition());
+        return this.<DescribeProducersResponse>sendRequest(brokerId, ConnectionRange.LOOKUP_INDEX, request)
+                .thenApply(response -> {
+                    var result = response.data().topics().get(0).partitions().get(0);
+                    return checkResult(partition, result.errorCode(), result.activeProducers());
+                });
     }
 
     @Override
@@ -236,7 +251,7 @@ final class BrokerAccess implements LogAccess, AutoCloseable {
         result.completeExceptionally(new DisconnectException("The gateway has left this site"));
     }
 
-    private static <T> T checkResult(PartitionLog log, short errorCode, T result) {
+    private static <T> T checkResult(Object log, short errorCode, T result) {
         Errors error = Errors.forCode(errorCode);
         if (error != Errors.NONE) {
             throw error.exception("The gateway's lookup in " + log + " failed with " + error);

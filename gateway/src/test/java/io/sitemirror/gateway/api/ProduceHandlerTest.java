@@ -3,13 +3,14 @@ package io.sitemirror.gateway.api;
 import static io.sitemirror.gateway.api.SimulatedSite.ROUTE;
 import static io.sitemirror.gateway.api.SimulatedSite.callSession;
 import static org.apache.kafka.common.protocol.Errors.NONE;
+import static org.apache.kafka.common.protocol.Errors.NOT_LEADER_OR_FOLLOWER;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sitemirror.testing.KnownBug;
 import io.sitemirror.worker.route.Route;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
@@ -22,7 +23,8 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 
 class ProduceHandlerTest {
-    private static final String SEQUENCE_BUG = "gateway-sequence-gap-ends-producer";
+    private static final String JAVA = "apache-kafka-java";
+    private static final String LIBRDKAFKA = "confluent-kafka-python";
     private static final long PRODUCER_ID = 1L << 56 | 9;
 
     private final SimulatedSite site = new SimulatedSite();
@@ -51,21 +53,107 @@ class ProduceHandlerTest {
     /** Batch 5 is in flight at the former site while the client sends 6 and 7 here. */
     @Test
     void batchDoesNotOvertakeOneThatIsInFlightAtTheFormerSite() throws Exception {
-        sendBatches(6, 7, 5, 6, 7, 5, 6, 7);
+        connect(JAVA);
+        assertThat(sendBatches(6, 7)).containsOnly(NOT_LEADER_OR_FOLLOWER);
+        assertThat(sendBatches(5, 6, 7)).containsOnly(NOT_LEADER_OR_FOLLOWER);
 
-        KnownBug.expectFailure(
-                SEQUENCE_BUG, "[6, 7]", () -> assertThat(appended).containsExactly(5, 6, 7));
+        assertThat(sendBatches(5, 6, 7)).containsOnly(NONE);
+        assertThat(appended).containsExactly(5, 6, 7);
+    }
+
+    @Test
+    void batchDoesNotOvertakeAFirstOneThatTheBrokerHasRejected() throws Exception {
+        connect(JAVA);
+        sendBatches(5, 6);
+        site.producerStates.nextError = Errors.NOT_ENOUGH_REPLICAS;
+        assertThat(sendBatches(5, 6)).containsExactly(Errors.NOT_ENOUGH_REPLICAS, NOT_LEADER_OR_FOLLOWER);
+
+        assertThat(sendBatches(5, 6)).containsOnly(NONE);
+        assertThat(appended).containsExactly(5, 6);
     }
 
     /** Another gateway has written the other batches to another site. */
     @Test
-    void producerContinuesAfterAGap() throws Exception {
-        List<Errors> errors = sendBatches(0, 10, 10);
+    void producerContinuesAfterEachGapAndItsRetriesAreStoredOnce() throws Exception {
+        connect(LIBRDKAFKA);
+        sendBatches(0);
+        for (int sequence : List.of(10, 20)) {
+            assertThat(sendBatches(sequence, sequence)).containsExactly(NOT_LEADER_OR_FOLLOWER, NONE);
+        }
+        site.producers = site.createProducers();
+        connect(LIBRDKAFKA);
 
-        KnownBug.expectFailure(
-                SEQUENCE_BUG,
-                "OUT_OF_ORDER_SEQUENCE_NUMBER",
-                () -> assertThat(errors).doesNotContain(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER));
+        assertThat(sendBatches(20, 20, 21)).containsExactly(NOT_LEADER_OR_FOLLOWER, NONE, NONE);
+        assertThat(appended).containsExactly(0, 10, 20, 21);
+    }
+
+    @Test
+    void gapAfterARejectedBatchIsNotPassed() throws Exception {
+        connect(LIBRDKAFKA);
+        sendBatches(0);
+        site.producerStates.nextError = Errors.NOT_ENOUGH_REPLICAS;
+        assertThat(sendBatches(1, 2)).doesNotContain(NONE);
+
+        assertThat(sendBatches(1, 2)).containsOnly(NONE);
+        assertThat(appended).containsExactly(0, 1, 2);
+    }
+
+    @Test
+    void laterBatchOfARetriedPipelineDoesNotPassAGap() throws Exception {
+        connect(LIBRDKAFKA);
+        sendBatches(0, 2);
+        site.producerStates.nextError = Errors.NOT_ENOUGH_REPLICAS;
+
+        assertThat(sendBatches(1, 2)).doesNotContain(NONE);
+        assertThat(appended).containsExactly(0);
+    }
+
+    @Test
+    void reconnectionCostsNoRetry() throws Exception {
+        connect(LIBRDKAFKA);
+        sendBatches(0);
+        connect(LIBRDKAFKA);
+
+        assertThat(sendBatches(1)).containsExactly(NONE);
+    }
+
+    @Test
+    void refusalLeavesTheRequestsOtherPartitionsAlone() throws Exception {
+        connect(JAVA);
+        ProduceResponseData response = sendRequest(createBatch(0, 7), createBatch(1, 0));
+
+        assertThat(response.responses().iterator().next().partitionResponses())
+                .filteredOn(partition -> partition.errorCode() == NONE.code())
+                .extracting(PartitionProduceResponse::index)
+                .containsExactly(1);
+        assertThat(response.responses().iterator().next().partitionResponses()).hasSize(2);
+    }
+
+    /** A paused gateway reads a retry after its client has continued through another one. */
+    @Test
+    void delayedRetryIsNotStoredAgain() throws Exception {
+        connect(LIBRDKAFKA);
+        sendBatches(5);
+        ClientSession paused = session;
+        connect(LIBRDKAFKA);
+        sendBatches(5, 5, 6, 7, 8, 9, 10);
+        session = paused;
+
+        assertThat(sendBatches(5)).containsExactly(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
+        assertThat(appended).containsExactly(5, 6, 7, 8, 9, 10);
+    }
+
+    @Test
+    void javaProducerLearnsOfAGap() throws Exception {
+        connect(JAVA);
+
+        assertThat(sendBatches(0, 10, 10))
+                .containsExactly(NONE, Errors.OUT_OF_ORDER_SEQUENCE_NUMBER, Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
+    }
+
+    private void connect(String softwareName) throws Exception {
+        session = openSession(ROUTE);
+        callSession(session, new ApiVersionsRequestData().setClientSoftwareName(softwareName), 3);
     }
 
     private ClientSession openSession(Route route) {

@@ -15,6 +15,7 @@ import io.sitemirror.gateway.monitoring.Monitor;
 import io.sitemirror.gateway.numbering.Namespace;
 import io.sitemirror.gateway.numbering.VirtualNodes;
 import io.sitemirror.gateway.site.ClientPositions;
+import io.sitemirror.gateway.site.KnownProducers;
 import io.sitemirror.gateway.site.MemberRegistry;
 import io.sitemirror.gateway.site.PartitionDirectory;
 import io.sitemirror.gateway.site.PendingResets;
@@ -120,6 +121,7 @@ final class SimulatedSite implements BrokerChannel, Workers, LogAccess {
     PendingResets resets = createResets();
     final ClientPositions clientPositions = new ClientPositions();
     final SimulatedProducerStates producerStates = new SimulatedProducerStates();
+    KnownProducers producers = createProducers();
     final GroupStart.Builder group = GroupStart.newBuilder();
 
     /** Changes the workers' answer about a partition, which by default is that the broker's offset is current. */
@@ -191,6 +193,10 @@ final class SimulatedSite implements BrokerChannel, Workers, LogAccess {
         return new PendingResets(store, () -> resetTimeMs);
     }
 
+    KnownProducers createProducers() {
+        return new KnownProducers((brokerId, partition) -> producerStates.describeProducers(partition));
+    }
+
     MemberMetadata createMemberMetadata() {
         return new MemberMetadata(namespace, partitions);
     }
@@ -208,6 +214,7 @@ final class SimulatedSite implements BrokerChannel, Workers, LogAccess {
                 members,
                 resets,
                 clientPositions,
+                producers,
                 System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(ageMs));
         AdvertisedNodes nodes = new AdvertisedNodes(new VirtualNodes(new HostPort("gateway", 9_000), 10));
         return new ClientSession(

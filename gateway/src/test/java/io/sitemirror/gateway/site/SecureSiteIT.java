@@ -340,6 +340,7 @@ class SecureSiteIT {
                         },
                         System::currentTimeMillis),
                 new ClientPositions(),
+                new KnownProducers((brokerId, partition) -> new CompletableFuture<>()),
                 System.nanoTime());
         consumerPort = FreePorts.findRange(2 * LISTENER_PORT_COUNT);
         listeners = new Listeners(

@@ -201,7 +201,7 @@ class GatewayFaultsIT {
             fixture.writeDirectly(HARBOR, 10);
             // The writes continue at Harbor while the groups rebalance there.
             fixture.switchRoute(HARBOR);
-            fixture.awaitDelivery();
+            fixture.awaitDeliveryFrom(HARBOR);
 
             // The groups have started at both sites.
             testbed.healSite(NORTH);

@@ -207,13 +207,7 @@ final class GatewayFixture implements AutoCloseable {
     /** Waits until a direct consumer of a local topic has read {@code values}. */
     void awaitCopy(String site, String topic, Collection<String> values) {
         Set<String> missingValues = new HashSet<>(values);
-        try (var consumer = new KafkaConsumer<>(
-                Map.of("bootstrap.servers", testbed.getBootstrapServers(site), "auto.offset.reset", "earliest"),
-                new StringDeserializer(),
-                new StringDeserializer())) {
-            consumer.assign(consumer.partitionsFor(topic).stream()
-                    .map(partition -> new TopicPartition(topic, partition.partition()))
-                    .toList());
+        try (var consumer = createReader(site, topic)) {
             await().atMost(TIMEOUT).pollInSameThread().untilAsserted(() -> {
                 consumer.poll(Duration.ofMillis(100)).forEach(record -> missingValues.remove(record.value()));
                 assertThat(missingValues)
@@ -330,9 +324,41 @@ final class GatewayFixture implements AutoCloseable {
 
     /** Waits until every group has received a new write through the gateway, unless those are paused, and all earlier writes. */
     void awaitDelivery() {
+        awaitWrites();
+        awaitValues(Set.copyOf(acknowledgedValues));
+    }
+
+    /** Like {@link #awaitDelivery}, for the writes that {@code site} has stored. A site that is cut off can strand its last ones. */
+    void awaitDeliveryFrom(String site) {
+        awaitWrites();
+        List<String> values = new ArrayList<>();
+        try (var consumer = createReader(site, name)) {
+            Map<TopicPartition, Long> endOffsets = consumer.endOffsets(consumer.assignment());
+            await().atMost(TIMEOUT).pollInSameThread().until(() -> {
+                consumer.poll(Duration.ofMillis(100)).forEach(record -> values.add(record.value()));
+                return endOffsets.entrySet().stream()
+                        .allMatch(end -> consumer.position(end.getKey()) >= end.getValue());
+            });
+        }
+        assertThat(values).anyMatch(value -> value.startsWith("gateway"));
+        awaitValues(values);
+    }
+
+    private void awaitWrites() {
         int count = acknowledgedValues.size();
         await().atMost(TIMEOUT).until(() -> !writing || acknowledgedValues.size() > count + 10);
-        awaitValues(Set.copyOf(acknowledgedValues));
+    }
+
+    /** Returns a consumer at the start of all partitions of a local topic. */
+    private KafkaConsumer<String, String> createReader(String site, String topic) {
+        var consumer = new KafkaConsumer<>(
+                Map.of("bootstrap.servers", testbed.getBootstrapServers(site), "auto.offset.reset", "earliest"),
+                new StringDeserializer(),
+                new StringDeserializer());
+        consumer.assign(consumer.partitionsFor(topic).stream()
+                .map(partition -> new TopicPartition(topic, partition.partition()))
+                .toList());
+        return consumer;
     }
 
     void awaitValues(Collection<String> values) {
