@@ -59,7 +59,7 @@ public final class ClientSession implements RequestHandler {
         offsetLists = new ListOffsetsHandler(context, access, resets);
         Handover handover = new Handover(context);
         commits = new OffsetCommitHandler(context, metadata, access, positions, handover);
-        offsetFetches = new OffsetFetchHandler(context, access, positions, handover, truncations);
+        offsetFetches = new OffsetFetchHandler(context, access, positions, handover, software);
         classicGroups = new ClassicGroupHandler(context, handover);
         consumerGroups = new ConsumerGroupHandler(context, metadata, handover);
         produces = new ProduceHandler(context, software);

@@ -36,15 +36,15 @@ final class OffsetFetchHandler {
     private final StartResolver resolver;
     private final SessionPositions positions;
     private final Handover handover;
-    private final TruncationSignals truncations;
+    private final ClientSoftware software;
 
     OffsetFetchHandler(
             SessionContext context,
             TopicAccess access,
             SessionPositions positions,
             Handover handover,
-            TruncationSignals truncations) {
-        this.truncations = truncations;
+            ClientSoftware software) {
+        this.software = software;
         this.context = context;
         this.access = access;
         this.positions = positions;
@@ -112,6 +112,9 @@ final class OffsetFetchHandler {
                     results.put(partition, createError(Errors.TOPIC_AUTHORIZATION_FAILED));
                 } else if (commit != null && log != null) {
                     logs.put(partition, log);
+                    if (mayCheckBoundsElsewhere(log)) {
+                        commit.setMetadata(ClampedCommit.selectClientMetadata(commit.metadata()));
+                    }
                 } else if (commit != null
                         && (commit.committedOffset() >= 0
                                 || commit.errorCode() == Errors.UNSTABLE_OFFSET_COMMIT.code())) {
@@ -155,14 +158,14 @@ final class OffsetFetchHandler {
                                     requireNonNull(starts.get(log)).join();
                             CompletableFuture<Long> logStart = logStarts.get(log);
                             boolean deleted = logStart != null && isDeleted(start, logStart.join());
-                            if (deleted && !truncations.isSupported() && !isReading(partition, log)) {
+                            if (deleted && !software.readsFetchLeader() && !isReading(partition, log)) {
                                 recordDeletedStart(log, start);
                             }
                             results.put(
                                     partition,
                                     acceptStart(partition, log, start)
                                             .setCommittedLeaderEpoch(
-                                                    deleted && truncations.isSupported()
+                                                    deleted && software.readsFetchLeader()
                                                             ? TruncationSignals.LEADER_EPOCH
                                                             : -1));
                         });
@@ -172,11 +175,27 @@ final class OffsetFetchHandler {
                     });
         }
 
+        /**
+         * Sarama asks for one partition at a time, and resets a position above the log end, which only this gateway would raise.
+         * Without its {@link ClampedCommit}, it repeats the missing records instead of the whole log.
+         */
+        private boolean mayCheckBoundsElsewhere(PartitionLog log) {
+            return requestedPartitions.size() == 1
+                    && handover.hasClassicMember(body.groupId())
+                    && !software.isJava()
+                    && !software.isLibrdkafka()
+                    && !context.site()
+                            .clientPositions()
+                            .isInRange(
+                                    request.header().clientId(),
+                                    log.getPartition().topicPartition());
+        }
+
         /** Of the other clients, only a member is certain to fetch or reset next. An observer of the group must get the log end. */
         private Map<PartitionLog, CompletableFuture<Long>> findLogStarts(
                 Collection<PartitionLog> logs, StartResolver.Commits commits) {
             Map<PartitionLog, CompletableFuture<Long>> logStarts = new HashMap<>();
-            boolean needed = truncations.isSupported() || handover.hasClassicMember(body.groupId());
+            boolean needed = software.readsFetchLeader() || handover.hasClassicMember(body.groupId());
             for (PartitionLog log : needed ? logs : List.<PartitionLog>of()) {
                 if (requireNonNull(commits.partitions().get(log.getPartition().topicPartition()))
                                 .committedOffset()

@@ -28,6 +28,9 @@ public interface Provenance {
         UNKNOWN
     }
 
+    /** {@code position} is only a lower bound unless it is {@code exact}. */
+    record Conversion(OriginPosition position, boolean exact) {}
+
     /** Asks the workers, unless the last answer suffices. */
     CompletableFuture<Void> refresh(Currency currency);
 
@@ -64,6 +67,6 @@ public interface Provenance {
     /** Returns the offsets at which a copy continues after a lost tail or a former topic. */
     List<Long> listSegmentStarts();
 
-    /** Returns the origin position after a copy's last record below {@code localOffset}, or null if that is not known. */
-    CompletableFuture<@Nullable OriginPosition> fetchPositionBefore(long localOffset);
+    /** Returns the origin position after a copy's last record below {@code localOffset}. */
+    CompletableFuture<Conversion> fetchPositionBefore(long localOffset);
 }

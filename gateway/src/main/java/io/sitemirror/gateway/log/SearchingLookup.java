@@ -31,8 +31,12 @@ public final class SearchingLookup implements OffsetLookup {
         return runSearch(
                 log,
                 bounds -> NeighborSearch.searchPosition(access, log, position, bounds.startOffset(), bounds.endOffset())
-                        .thenApply(neighbors -> locatePosition(log, position, bounds, neighbors))
-                        .thenCompose(local -> confirmDeletion(log, position, local)));
+                        .thenCompose(neighbors -> {
+                            LocalPosition local = locatePosition(log, position, bounds, neighbors);
+                            return local.kind() == LocalPosition.Kind.BEYOND && isEmptiedCopy(log, bounds, neighbors)
+                                    ? locateInEmptiedCopy(log, position, bounds, local)
+                                    : confirmDeletion(log, position, local);
+                        }));
     }
 
     @Override
@@ -166,10 +170,38 @@ public final class SearchingLookup implements OffsetLookup {
             return completedFuture(local);
         }
         return log.getProvenance().fetchPositionBefore(local.offset()).thenApply(deletedEnd -> {
-            long endPosition = deletedEnd == null ? -1 : log.findPosition(local.offset() - 1, deletedEnd);
+            long endPosition = deletedEnd.exact() ? log.findPosition(local.offset() - 1, deletedEnd.position()) : -1;
             return endPosition < 0 || position < endPosition
                     ? local
                     : new LocalPosition(LocalPosition.Kind.WITHIN, local.offset(), local.localEpoch(), position);
+        });
+    }
+
+    /** {@code neighbors} are those of a search for a position. Only the workers know how far such a copy has come. */
+    private static boolean isEmptiedCopy(PartitionLog log, Bounds bounds, NeighborSearch.Neighbors neighbors) {
+        return log.isCopy()
+                && bounds.startOffset() > 0
+                && neighbors.previous() == null
+                && neighbors.next() == null
+                && neighbors.failure() == null;
+    }
+
+    private static CompletableFuture<LocalPosition> locateInEmptiedCopy(
+            PartitionLog log, long position, Bounds bounds, LocalPosition beyond) {
+        return log.getProvenance().fetchPositionBefore(bounds.startOffset()).thenApply(end -> {
+            // An end without a leader epoch is the start of a topic, which shows no unread record.
+            long endPosition = end.exact() && end.position().leaderEpoch() >= 0
+                    ? log.findPosition(bounds.startOffset() - 1, end.position())
+                    : -1;
+            if (position < endPosition) {
+                return new LocalPosition(
+                        LocalPosition.Kind.DELETED, bounds.startOffset(), beyond.localEpoch(), position);
+            }
+            if (position > endPosition) {
+                return beyond;
+            }
+            log.getRanges().addRange(new OffsetRange(beyond.offset(), position, 0, beyond.localEpoch()));
+            return new LocalPosition(LocalPosition.Kind.WITHIN, beyond.offset(), beyond.localEpoch(), position);
         });
     }
 
@@ -191,10 +223,7 @@ public final class SearchingLookup implements OffsetLookup {
                         }
                         return completedFuture(previous.getVirtualEnd());
                     }
-                    // An offset below the log start stays below it, so that its fetch is out of range.
-                    long deletedCount = Math.max(0, bounds.startOffset() - localOffset);
-                    return searchFirstPosition(log, localOffset, bounds)
-                            .thenApply(start -> Math.max(Math.min(start, 1), start - deletedCount));
+                    return searchFirstPosition(log, localOffset, bounds);
                 });
     }
 
@@ -202,20 +231,38 @@ public final class SearchingLookup implements OffsetLookup {
     private CompletableFuture<Long> searchFirstPosition(PartitionLog log, long localOffset, Bounds bounds) {
         return NeighborSearch.searchPosition(
                         access, log, VirtualOffsets.BEGINNING, bounds.startOffset(), bounds.endOffset())
-                .thenApply(neighbors -> {
-                    OffsetRange first = neighbors.next();
-                    if (neighbors.failure() != null && (first == null || first.localOffset() > localOffset)) {
-                        throw neighbors.failure();
+                .thenCompose(neighbors -> {
+                    if (isEmptiedCopy(log, bounds, neighbors)) {
+                        return fetchLowerBound(log, Math.min(localOffset, bounds.startOffset()));
                     }
-                    if (first != null) {
-                        return first.virtualOffset();
-                    }
-                    long end = log.isCopy() ? VirtualOffsets.BEGINNING : encodeOriginEnd(log, bounds);
-                    // Only a later incarnation has records before its offset 0, at other sites.
-                    return bounds.endOffset() == 0 && VirtualOffsets.getIncarnation(end) == 0
-                            ? VirtualOffsets.BEGINNING
-                            : end;
+                    long start = getFirstPosition(log, localOffset, bounds, neighbors);
+                    // An offset below the log start stays below it, so that its fetch is out of range.
+                    long deletedCount = Math.max(0, bounds.startOffset() - localOffset);
+                    return completedFuture(Math.max(Math.min(start, 1), start - deletedCount));
                 });
+    }
+
+    /** Returns the position after a copy's last record below {@code localOffset}, or an earlier one. */
+    private static CompletableFuture<Long> fetchLowerBound(PartitionLog log, long localOffset) {
+        return log.getProvenance()
+                .fetchPositionBefore(localOffset)
+                .thenApply(bound -> bound.position().leaderEpoch() < 0
+                        ? VirtualOffsets.BEGINNING
+                        : Math.max(VirtualOffsets.BEGINNING, log.findPosition(localOffset - 1, bound.position())));
+    }
+
+    private static long getFirstPosition(
+            PartitionLog log, long localOffset, Bounds bounds, NeighborSearch.Neighbors neighbors) {
+        OffsetRange first = neighbors.next();
+        if (neighbors.failure() != null && (first == null || first.localOffset() > localOffset)) {
+            throw neighbors.failure();
+        }
+        if (first != null) {
+            return first.virtualOffset();
+        }
+        long end = log.isCopy() ? VirtualOffsets.BEGINNING : encodeOriginEnd(log, bounds);
+        // Only a later incarnation has records before its offset 0, at other sites.
+        return bounds.endOffset() == 0 && VirtualOffsets.getIncarnation(end) == 0 ? VirtualOffsets.BEGINNING : end;
     }
 
     private static LocalPosition locatePosition(

@@ -164,14 +164,14 @@ final class WorkerProvenance implements Provenance {
     }
 
     @Override
-    public CompletableFuture<@Nullable OriginPosition> fetchPositionBefore(long localOffset) {
+    public CompletableFuture<Conversion> fetchPositionBefore(long localOffset) {
         return sendQuery(List.of(localOffset)).thenApply(description -> {
             LogDescription.Conversion conversion = description.getConversions(0);
             if (!conversion.hasPosition()) {
                 throw new KafkaException(
                         "The workers are looking up offset " + localOffset + " of " + partition.topicPartition());
             }
-            return conversion.getExact() ? HistoryCodec.decodePosition(conversion.getPosition()) : null;
+            return new Conversion(HistoryCodec.decodePosition(conversion.getPosition()), conversion.getExact());
         });
     }
 

@@ -4,6 +4,7 @@ import static io.sitemirror.gateway.api.SimulatedSite.COPY_PARTITION;
 import static io.sitemirror.gateway.api.SimulatedSite.ORIGIN_PARTITION;
 import static io.sitemirror.gateway.api.SimulatedSite.callSession;
 import static io.sitemirror.gateway.testing.SimulatedLog.toPosition;
+import static io.sitemirror.testing.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.gateway.numbering.VirtualOffsets;
@@ -36,6 +37,20 @@ class OffsetFetchHandlerTest extends GroupScenario {
         site.group.addCommittedTopics("orders");
         assertThat(fetchPosition()).isEqualTo(VirtualOffsets.BEGINNING);
         assertThat(fetchCommit(ORIGIN_PARTITION).committedOffset()).isEqualTo(-1);
+    }
+
+    @Test
+    void idleOriginOfAGroupThatBeganBehindTheGatewayKeepsItsResetPolicy() throws Exception {
+        assertThat(fetchPosition()).isEqualTo(-1);
+        commitAsMember(ORIGIN_PARTITION, toPosition(5));
+        site.group.addCommittedTopics("orders");
+        reconnect();
+        long position = fetchPosition();
+
+        expectFailure(
+                "gateway-latest-group-replays-idle-origins",
+                "position",
+                () -> assertThat(position).as("position").isEqualTo(-1));
     }
 
     @ParameterizedTest

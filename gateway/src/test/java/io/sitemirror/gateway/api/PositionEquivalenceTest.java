@@ -8,8 +8,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.gateway.numbering.VirtualOffsets;
+import io.sitemirror.gateway.site.ClientPositions;
 import io.sitemirror.gateway.testing.SimulatedLog;
 import io.sitemirror.worker.history.HistoryCodec;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
@@ -72,6 +75,58 @@ class PositionEquivalenceTest extends GroupScenario {
         reconnect();
         commitAsMember(COPY_PARTITION, position);
         assertThat(site.getCopyOffset()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {10, 11})
+    void commitAndBoundsOfAnEmptiedCopyFollowItsLastRecord(int offset) throws Exception {
+        emptyCopy(offset);
+
+        assertThat(fetchPosition()).isEqualTo(toPosition(110));
+        assertThat(listOffset(COPY_PARTITION, ListOffsetsRequest.EARLIEST_TIMESTAMP))
+                .isEqualTo(toPosition(110));
+        assertThat(listOffset(COPY_PARTITION, ListOffsetsRequest.LATEST_TIMESTAMP))
+                .isEqualTo(toPosition(110));
+        assertThat(fetchCopyError(toPosition(110))).isEqualTo(Errors.NONE);
+        assertThat(fetchCopyError(toPosition(120))).isEqualTo(Errors.NONE);
+    }
+
+    @Test
+    void unreadRecordsOfAnEmptiedCopyAreOutOfRange() throws Exception {
+        emptyCopy(4);
+
+        assertThat(fetchPosition()).isEqualTo(toPosition(104));
+        assertThat(fetchCopyError(toPosition(104))).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
+    }
+
+    /** Sarama asks for one partition at a time, and resets a position above the log end that another gateway gives it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void memberThatChecksTheBoundsGetsItsCommitBeyondTheCopyOnlyWhereItFetches(boolean fetches) throws Exception {
+        site.copy.appendCopies(0, 100, 10);
+        commitAsMember(COPY_PARTITION, toPosition(5_000));
+        SimulatedSite.callSession(
+                session, new HeartbeatRequestData().setGroupId("billing").setMemberId("member"), 3);
+        if (fetches) {
+            fetchCopyError(toPosition(5_000));
+        }
+
+        assertThat(fetchPosition()).isEqualTo(toPosition(fetches ? 5_000 : 110));
+    }
+
+    @Test
+    void logEndAtAnotherGatewayIncludesTheCheckpoint() throws Exception {
+        site.copy.appendCopies(0, 100, 10);
+        clampCheckpoint(0, 0, 5_000);
+        long position = fetchPosition();
+        site.clientPositions = new ClientPositions();
+        reconnect();
+        long end = listOffset(COPY_PARTITION, ListOffsetsRequest.LATEST_TIMESTAMP);
+
+        expectFailure(
+                "gateway-sarama-resets-beyond-copy",
+                "log end",
+                () -> assertThat(end).as("log end").isGreaterThanOrEqualTo(position));
     }
 
     @Test
@@ -191,5 +246,18 @@ class PositionEquivalenceTest extends GroupScenario {
                 "gateway-unchanged-commit-rewinds",
                 "stored offset",
                 () -> assertThat(site.getCopyOffset()).as("stored offset").isEqualTo(10));
+    }
+
+    private void emptyCopy(long committedOffset) {
+        site.copy.appendCopies(0, 100, 10);
+        site.copy.appendMarker(SimulatedLog.SINK_PRODUCER_ID);
+        site.copy.expireRecords();
+        site.storeCopyOffset(committedOffset);
+    }
+
+    private Errors fetchCopyError(long position) throws Exception {
+        FetchResponseData response =
+                SimulatedSite.callSession(session, SampleRequests.createFetch(COPY_PARTITION, position), 12);
+        return Errors.forCode(response.responses().get(0).partitions().get(0).errorCode());
     }
 }

@@ -119,7 +119,7 @@ final class SimulatedSite implements BrokerChannel, Workers, LogAccess {
     final MemberRegistry members = new MemberRegistry(() -> this.memberTimeNanos);
     final List<PendingResets.Reset> storedResets = new ArrayList<>();
     PendingResets resets = createResets();
-    final ClientPositions clientPositions = new ClientPositions();
+    ClientPositions clientPositions = new ClientPositions();
     final SimulatedProducerStates producerStates = new SimulatedProducerStates();
     KnownProducers producers = createProducers();
     final GroupStart.Builder group = GroupStart.newBuilder();

@@ -55,6 +55,7 @@ public final class SimulatedLog implements LogAccess, Provenance {
     private int originIncarnation;
     private int readBytes = 300;
     private int readCount;
+    private boolean convertsDeletedOffsets;
     private LocalPrefix prefix = LocalPrefix.NONE;
 
     public SimulatedLog(boolean copy) {
@@ -116,6 +117,12 @@ public final class SimulatedLog implements LogAccess, Provenance {
 
     public void deleteRecords(long offset) {
         startOffset = offset;
+    }
+
+    /** Empties a copy of the first incarnation and leader epoch, whose offsets the workers still convert. */
+    public void expireRecords() {
+        startOffset = endOffset;
+        convertsDeletedOffsets = true;
     }
 
     public void truncateBatches(int batchCount) {
@@ -310,8 +317,16 @@ public final class SimulatedLog implements LogAccess, Provenance {
     }
 
     @Override
-    public CompletableFuture<OriginPosition> fetchPositionBefore(long localOffset) {
-        return completedFuture(null);
+    public CompletableFuture<Conversion> fetchPositionBefore(long localOffset) {
+        long offset = entries.stream()
+                .filter(entry -> entry.localOffset() < localOffset)
+                .mapToLong(entry -> entry.virtualOffset() + 1 - toPosition(0))
+                .max()
+                .orElse(0);
+        return completedFuture(
+                convertsDeletedOffsets
+                        ? new Conversion(new OriginPosition(getTopicId(0), 0, offset), true)
+                        : new Conversion(new OriginPosition(getTopicId(0), -1, 0), false));
     }
 
     @Override
