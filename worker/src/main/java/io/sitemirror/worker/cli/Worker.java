@@ -258,19 +258,7 @@ final class Worker {
                 () -> progress.createSample().withSizeMargins(shared.topics().getSizeMarginsMs()), problems);
         StatusService status = new StatusService(site, config, transport, membership, reporter);
         operations.scheduleWithFixedDelay(reporter::recordSample, 0, 1, TimeUnit.SECONDS);
-        operations.scheduleWithFixedDelay(
-                () -> shared.clients().getThrottleMonitor().publishProblems(problems, System.nanoTime()),
-                1,
-                1,
-                TimeUnit.SECONDS);
-        operations.scheduleWithFixedDelay(
-                () -> DescriptorMonitor.checkProcess(
-                        problems,
-                        addresses.advertised().toString(),
-                        shared.clients().getBrokerCount()),
-                1,
-                3,
-                TimeUnit.SECONDS);
+        startLimitMonitors(operations, shared.clients(), addresses.advertised());
         operations.scheduleWithFixedDelay(
                 new ConfigReloader(localSite.configFile(), site, config, problems)::pollFile,
                 0,
@@ -324,6 +312,19 @@ final class Worker {
         register(new AdoptedRecordService(config, shared.catalog(), shared.clients()))
                 .serve(transport, operations);
         serveHttp(http, status, addresses.advertised(), site, shared, mirror.checkpoints());
+    }
+
+    private void startLimitMonitors(ScheduledExecutorService operations, KafkaClients clients, HostPort address) {
+        operations.scheduleWithFixedDelay(
+                () -> clients.getThrottleMonitor().publishProblems(problems, System.nanoTime()),
+                1,
+                1,
+                TimeUnit.SECONDS);
+        operations.scheduleWithFixedDelay(
+                () -> DescriptorMonitor.checkProcess(problems, address.toString(), clients.getBrokerCount()),
+                1,
+                3,
+                TimeUnit.SECONDS);
     }
 
     private static void serveHttp(
