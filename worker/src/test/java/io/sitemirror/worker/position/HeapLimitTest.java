@@ -27,7 +27,7 @@ class HeapLimitTest {
     private static final String ORIGIN = "north";
     private static final String LIMIT = "position_limit_exceeded";
     private static final String UNAVAILABLE = "position_shard_unavailable";
-    private static final long SMALL_HEAP_BYTES = 100_000;
+    private static final long SMALL_HEAP_BYTES = 124_000;
     private static final long LARGE_HEAP_BYTES = 100_000_000;
 
     private final SimulatedMesh mesh = new SimulatedMesh(1, UnaryOperator.identity());

@@ -10,7 +10,7 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 final class HeapBudget {
     /** Measured with the stored records and the tables of two connections. */
-    static final int BYTES_PER_GROUP = 1_500;
+    static final int BYTES_PER_GROUP = 2_000;
 
     static final int BYTES_PER_POSITION = 560;
 
