@@ -149,6 +149,32 @@ class LostStateTailTest extends CommitScenario {
         assertPositions(20, 20, 20);
     }
 
+    /** North derives its rewind without East's, and then has two checkpoints that the lineage of its offset includes. */
+    @Test
+    void checkpointThatIsReturnedTwiceDoesNotUndoALaterRewind() {
+        long stateEndOffset = commitAndStore(north, 200);
+        commitWithoutLeaderEpoch(east, 150);
+        mesh.advanceSeconds(10);
+        commitAndWait(north, 300);
+        north.killWorkers();
+        getStateLog(north).truncate(stateEndOffset);
+        north.commitPosition(GROUP, ORIGIN, 120);
+        north.commitPosition("billing-1", ORIGIN, 1);
+        north.coordinator.compactLog(GROUP);
+        // East returns the checkpoint while the group counts as running at North, and Harbor afterwards.
+        // The refusal keeps a translation from replacing the commit in between.
+        mesh.cutLink(north, harbor);
+        north.coordinator.unauthorizedGroups.add(GROUP);
+        north.restoreWorkers();
+        mesh.advanceSeconds(20);
+        assertPositions(120, 120, 120);
+
+        mesh.restoreAll();
+        mesh.advanceSeconds(15);
+
+        assertPositions(120, 120, 120);
+    }
+
     /** Returns the end offset of the state log of {@code site} once it has the commit. */
     private long commitAndStore(SimulatedSite site, long offset) {
         commitAndWait(site, offset);

@@ -241,14 +241,20 @@ public final class Position implements Cloneable {
 
     /** Returns the checkpoint of the local {@code site} if it is the conversion of the committed offset, otherwise null. */
     public @Nullable Checkpoint findConvertedCheckpoint(String site) {
+        Checkpoint converted = null;
         if (hasOwnCommit() && hasFlag(Flag.CONVERTED)) {
+            // A commit takes the lineage of a concurrent checkpoint, which can be a regained one, only if it is the
+            // lower.
             for (Checkpoint checkpoint : checkpoints) {
-                if (checkpoint.getSite().equals(site) && lineage.includes(checkpoint.getLineage())) {
-                    return checkpoint;
+                if (checkpoint.getSite().equals(site)
+                        && lineage.includes(checkpoint.getLineage())
+                        && (converted == null
+                                || ImportRules.mayBeFurther(converted.progress(), checkpoint.progress()))) {
+                    converted = checkpoint;
                 }
             }
         }
-        return null;
+        return converted;
     }
 
     /** Returns the version of each checkpoint and of the pending commit. */
