@@ -9,6 +9,7 @@ import io.sitemirror.worker.offsetsync.OriginGap;
 import io.sitemirror.worker.position.query.FailoverReport;
 import io.sitemirror.worker.position.query.FailoverReport.State;
 import io.sitemirror.worker.position.query.MoveRequest;
+import io.sitemirror.worker.position.query.Verdict;
 import io.sitemirror.worker.testing.TestConfigs;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
@@ -19,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -80,8 +82,70 @@ class FailoverEvidenceTest extends PositionScenario {
         harbor.setEndOffset(ORIGIN, targetEndOffset);
         runReader(east, 400);
         deleteOrigin(north, "orders");
+        pauseCopying();
 
         assertThat(runFailover(harbor, null).state()).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"400, false", "700, false", "1000, false", "400, true", "700, true", "1000, true"})
+    void waitsWhileAPeerFillsTheCopyOfATopicThatItsOriginNoLongerServes(long position, boolean originLost) {
+        harbor.setEndOffset("east", 500);
+        runReader(north, position);
+        deleteOrigin(east, "orders");
+        if (originLost) {
+            declareEastLost();
+        }
+
+        FailoverReport.Group group = runFailover(harbor, null);
+        assertThat(group.listStates()).containsExactly(State.COPY_BEHIND);
+        assertThat(group.repeatedRecordCount()).isNull();
+
+        mesh.simulation.schedule(Duration.ofSeconds(10), () -> harbor.setEndOffset("east", 1_000));
+        assertThat(runFailover(harbor, null).state()).isEqualTo(State.READY);
+        assertThat(harbor.fetchPosition(READER, "east")).isEqualTo(position);
+    }
+
+    @Test
+    void waitsForTheCreationOfALostOriginsCopy() {
+        runReader(north, 1_000);
+        deleteOrigin(east, "orders");
+        removeTopic(harbor, "east.orders");
+        declareEastLost();
+
+        assertThat(runFailover(harbor, null).listStates()).containsExactly(State.COPY_BEHIND);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"700, WOULD_SKIP", "1000, INEXACT"})
+    void acceptedSkipEndsTheWaitForAPeer(long position, State expected) {
+        harbor.setEndOffset(ORIGIN, 500);
+        runReader(east, position);
+        deleteOrigin(north, "orders");
+
+        new SimulatedCommands(mesh, reports::add)
+                .runFailover(
+                        harbor,
+                        new MoveRequest(
+                                MoveRequest.Mode.MOVE,
+                                READER,
+                                null,
+                                null,
+                                Set.of(State.WOULD_SKIP, State.SUBSCRIPTION_UNKNOWN)),
+                        Duration.ofSeconds(30));
+
+        assertThat(reports.get(reports.size() - 1).groups().get(0).state()).isEqualTo(expected);
+    }
+
+    @Test
+    void doesNotWaitForRecordsThatThePeerHasDeleted() {
+        harbor.setEndOffset(ORIGIN, 500);
+        runReader(east, 1_000);
+        east.startOffset = 1_000 + east.getShift(ORIGIN);
+        deleteOrigin(north, "orders");
+
+        assertThat(runFailover(harbor, null).findings())
+                .noneMatch(finding -> finding.cause() == Verdict.Cause.COPY_FILLING);
     }
 
     @ParameterizedTest
@@ -147,6 +211,7 @@ class FailoverEvidenceTest extends PositionScenario {
         east.commitPosition(READER, ORIGIN, position);
         mesh.advanceSeconds(10);
         deleteOrigin(north, "orders");
+        pauseCopying();
 
         FailoverReport.Group group = runFailover(harbor, null);
 
@@ -193,6 +258,7 @@ class FailoverEvidenceTest extends PositionScenario {
         harbor.setEndOffset(ORIGIN, 500);
         runReader(east, 1_000);
         deleteOrigin(north, "orders");
+        pauseCopying();
 
         assertThat(runFailover(harbor, null).state()).isEqualTo(State.READY);
     }
@@ -581,6 +647,23 @@ class FailoverEvidenceTest extends PositionScenario {
             mesh.config.set(TestConfigs.createThreeSites("topics: {exclude: [orders]}"));
         }
         mesh.advanceSeconds(3);
+    }
+
+    /** No peer fills a shorter copy then. */
+    private void pauseCopying() {
+        mesh.config.set(TestConfigs.createThreeSites("topics: {rules: [{pattern: orders, paused: true}]}"));
+    }
+
+    private void declareEastLost() {
+        east.stopSite();
+        mesh.config.set(TestConfigs.parse("""
+                sites:
+                  north: {bootstrap.servers: "127.0.0.1:3", workers: ["127.0.0.1:13"]}
+                  harbor: {bootstrap.servers: "127.0.0.1:1", workers: ["127.0.0.1:11"]}
+                lost-sites: [east]
+                tls: {enabled: false}
+                """));
+        mesh.advanceSeconds(20);
     }
 
     private void runReader(SimulatedSite site, long position) {

@@ -9,6 +9,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares what the target of a move holds of one group's topics with what the other sites hold.
@@ -36,6 +37,29 @@ record CopyComparison(MoveSites sites, GroupSummary local, List<GroupSummary> ot
                 .distinct()
                 .sorted()
                 .toList();
+    }
+
+    /** Returns the topics that their origin no longer serves, and of which another site has yet to send records to the target. */
+    List<String> listFillingTopics() {
+        if (others.stream().allMatch(other -> other.getServedCopyEndsCount() == 0)) {
+            return List.of();
+        }
+        Map<TopicPartition, CopyEnd> targetEnds = indexEnds(local.getFinalCopyEndsList());
+        return others.stream()
+                .filter(other -> !sites.isAssumedLost(other.getSite()))
+                .flatMap(other -> other.getServedCopyEndsList().stream())
+                .filter(end -> isAwaited(end, targetEnds.get(getPartition(end))))
+                .map(CopyEnd::getTopic)
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    /** The copy of a deleted topic does not return after its own deletion, but that of a lost site does. */
+    private boolean isAwaited(CopyEnd end, @Nullable CopyEnd targetEnd) {
+        return targetEnd == null
+                ? end.getOriginLost() && local.containsFirstMissingPartitions(end.getTopic())
+                : targetEnd.getTopicId().equals(end.getTopicId()) && targetEnd.getOffset() < end.getOffset();
     }
 
     /** The target reports the end of its copy once the origin has told it of the deletion. */

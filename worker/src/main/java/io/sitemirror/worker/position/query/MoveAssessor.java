@@ -61,6 +61,7 @@ final class MoveAssessor {
     private final CopyComparison copies;
     private final List<String> awaitedTopics;
     private final List<String> unfinishedTopics;
+    private final List<String> fillingTopics;
     private final List<String> allActiveSites;
     private final Set<Change> changes;
 
@@ -92,6 +93,7 @@ final class MoveAssessor {
         copies = new CopyComparison(sites, local, others);
         awaitedTopics = copies.listAwaitedTopics();
         unfinishedTopics = copies.listUnfinishedTopics();
+        fillingTopics = copies.listFillingTopics();
         allActiveSites =
                 sortNames(summaries.stream().filter(GroupSummary::getActive).map(GroupSummary::getSite));
         local.getTransactionArrivalsMsMap().forEach((site, arrivalMs) -> {
@@ -104,7 +106,7 @@ final class MoveAssessor {
 
     /**
      * Call it once. By accepting {@code SUBSCRIPTION_UNKNOWN}, the caller confirms that the group reads here what it has read so
-     * far. By accepting {@code OUTPUT_STRANDED}, it also declines to wait for output that can still arrive.
+     * far. By accepting {@code OUTPUT_STRANDED} or {@code WOULD_SKIP}, it also declines to wait for output or a peer's records.
      */
     FailoverReport.Group assessMove(Set<State> acceptedStates) {
         if (isUndescribed()) {
@@ -118,7 +120,7 @@ final class MoveAssessor {
             } else {
                 addFinding(local.getConflictSitesList(), Cause.CONFLICT);
             }
-            assessSkips();
+            assessSkips(List.of());
         } else {
             addFinding(listActiveSources(), Cause.ACTIVE_AT_SOURCE);
             addFinding(countPositions(TranslationState.REJECTED) > 0, Cause.REJECTED);
@@ -128,9 +130,12 @@ final class MoveAssessor {
             if (hasNoPositionAnywhere()) {
                 addFinding(true, local.getDeletionPending() ? Cause.OFFSETS_REMOVED : Cause.NEVER_COMMITTED);
             } else {
-                addFinding(hasNoPosition(), Cause.OFFSETS_REMOVED);
+                List<String> awaitedFills = acceptedStates.contains(State.WOULD_SKIP) ? List.of() : fillingTopics;
+                addFinding(hasNoPosition() && awaitedFills.isEmpty(), Cause.OFFSETS_REMOVED);
+                addFinding(awaitedFills, Cause.COPY_FILLING);
+
                 assessTransfer();
-                assessSkips();
+                assessSkips(awaitedFills);
                 addFinding(
                         incompleteSources.keySet().stream()
                                 .filter(site -> !isLost(site) && !acceptedStates.contains(State.OUTPUT_STRANDED))
@@ -139,7 +144,7 @@ final class MoveAssessor {
                 addFinding(
                         acceptedStates.contains(State.SUBSCRIPTION_UNKNOWN) ? List.of() : listUnverifiedTopics(),
                         Cause.SUBSCRIPTION_UNKNOWN);
-                assessRepeats();
+                assessRepeats(awaitedFills);
             }
         }
         return createReport(new Verdict(findings));
@@ -245,14 +250,18 @@ final class MoveAssessor {
                 Cause.ACTIVE_AT_TARGET);
     }
 
-    private void assessSkips() {
+    private void assessSkips(List<String> awaitedFills) {
         addFinding(
                 (local.getStatefulStreams() || hasRemote(GroupSummary::getStatefulStreams)) && !restartsInPlace(),
                 Cause.STATEFUL_STREAMS);
         addFinding(countPositions(TranslationState.RAISED) > 0, Cause.POSITION_RAISED);
         addFinding(local.getBelowLogStart(), Cause.OFFSET_BELOW_LOG_START);
         addFinding(mergeTopics(GroupSummary::getMissedTopicsList), Cause.TOPIC_MISSED);
-        addFinding(unfinishedTopics, Cause.DELETED_TOPIC_UNFINISHED);
+        addFinding(
+                unfinishedTopics.stream()
+                        .filter(topic -> !awaitedFills.contains(topic))
+                        .toList(),
+                Cause.DELETED_TOPIC_UNFINISHED);
         addFinding(mergeTopics(GroupSummary::getUnreadForeignTopicsList), Cause.FOREIGN_RECORDS_UNREAD);
         addFinding(darkSources.isEmpty() ? listRaisedUnreadTopics() : List.of(), Cause.NEW_TOPIC_RAISED);
         Stream<String> sourceInputs = mergeTopics(GroupSummary::getTopologyTopicsList).stream()
@@ -283,9 +292,9 @@ final class MoveAssessor {
                 && allActiveSites.stream().allMatch(sites.target::equals);
     }
 
-    private void assessRepeats() {
+    private void assessRepeats(List<String> awaitedFills) {
         addFinding(darkSources.stream().filter(this::mayHaveLaterCommits).toList(), Cause.SOURCE_UNREACHABLE);
-        addFinding(local.getInexact(), Cause.INEXACT);
+        addFinding(local.getInexact() || !awaitedFills.containsAll(fillingTopics), Cause.INEXACT);
         addFinding(local.getDeletedAtLastSite() || changes.contains(Change.DELETION_UNDONE), Cause.DELETION_UNDONE);
         addFinding(local.getOffsetsProtected(), Cause.OFFSETS_PROTECTED);
         addFinding(countRewoundRecords() > 0, Cause.REWOUND);
@@ -379,6 +388,7 @@ final class MoveAssessor {
     private @Nullable Long countMissingRecords() {
         boolean unknown = !sites.listUnreachableSources().isEmpty()
                 || !awaitedTopics.isEmpty()
+                || !fillingTopics.isEmpty()
                 || countPositions(TranslationState.PENDING) > 0
                 || (countPositions(TranslationState.CLAMPED) > 0 && local.getMissingRecordCount() == 0);
         return unknown ? null : local.getMissingRecordCount();

@@ -24,6 +24,9 @@ public record Verdict(List<Finding> findings) {
         RECORDS_IN_TRANSIT(State.COPY_BEHIND, "The target lacks records that it has processed in %s. Wait."),
         TOPIC_IN_TRANSIT(
                 State.COPY_BEHIND, "The target does not have %s. Wait, and check the flow with 'sitemirror status'."),
+        COPY_FILLING(
+                State.COPY_BEHIND,
+                "Another site has more records of %s, which their origin no longer serves. Wait until they are copied. If 'sitemirror status' shows that they are not, accept would_skip."),
         OUTPUT_IN_TRANSIT(
                 State.COPY_BEHIND,
                 "The target may lack what it has written at %s. Wait until 'sitemirror status' shows no lag from there. An open transaction in any mirrored topic of that site (origin_transactions_open) also holds the move, even without lag: end it, or accept output_stranded if it is in none of the job's output topics."),

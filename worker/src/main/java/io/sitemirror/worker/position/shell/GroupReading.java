@@ -2,6 +2,7 @@ package io.sitemirror.worker.position.shell;
 
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.config.GroupSubscription;
+import io.sitemirror.worker.config.MirrorConfig;
 import io.sitemirror.worker.kafka.TopicIds;
 import io.sitemirror.worker.kafka.group.Subscription;
 import io.sitemirror.worker.offsetsync.LocalPosition;
@@ -21,6 +22,7 @@ import io.sitemirror.worker.proto.GroupSummary;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
 import io.sitemirror.worker.topic.TopicCatalog;
+import io.sitemirror.worker.topic.TopicNames;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -140,6 +142,12 @@ final class GroupReading {
     /** See {@link CommandRules#listPassedParticipants}. */
     List<String> listPassedParticipants(Row row) {
         return CommandRules.listPassedParticipants(group, row.position(), view.select(row.tracked()));
+    }
+
+    /** Returns whether the row's next plan changes its offset. */
+    boolean isCommitDue(Row row) {
+        return OffsetPlanner.planOffset(group, row.tracked().index, view.select(row.tracked()))
+                instanceof OffsetPlan.Commit;
     }
 
     boolean mayHaveClientSidePattern() {
@@ -286,6 +294,23 @@ final class GroupReading {
                 .ifPresentOrElse(
                         end -> summary.addFinalCopyEnds(createCopyEnd(partition, targetName, end.position())),
                         () -> summary.setLookupPending(true));
+    }
+
+    /** Adds the end of a copy that its origin no longer serves, if it has records and {@code target} copies them from here. */
+    void addServedCopyEnd(TopicPartition partition, String target, String targetName) {
+        RemoteTopic copy = catalog.remoteTopics().get(partition.topic());
+        MirrorConfig config = scope.config();
+        if (copy != null
+                && !copy.origin().site().equals(target)
+                && TopicNames.isServedTo(config, target, copy.origin())
+                && !config.topics().getRule(copy.origin().name()).paused()
+                && hasUnreadRecords(partition, findTopicStart(partition.topic()))) {
+            logs.convertCopyEnd(partition)
+                    .ifPresent(end ->
+                            summary.addServedCopyEnds(createCopyEnd(partition, targetName, end.position()).toBuilder()
+                                    .setOriginLost(config.lostSites()
+                                            .contains(copy.origin().site()))));
+        }
     }
 
     /** Returns the ranges between {@code rewind} and the commits that it has lowered, with records in this log or without. */

@@ -171,6 +171,8 @@ final class SourceDescriber {
         int partitionCount = reading.getOriginPartitionCount(partition.topic());
         if (partition.partition() < partitionCount) {
             summary.putMirroredTopics(targetName, partitionCount);
+        } else if (!reading.isUnread(partition.topic())) {
+            reading.addServedCopyEnd(partition, target, targetName);
         }
         return partition.partition() < partitionCount;
     }

@@ -148,6 +148,9 @@ final class TargetDescriber {
         if (state == TranslationState.NO_PARTITION) {
             firstMissingPartitions.merge(row.getTopic(), partition.partition(), Math::min);
             summary.setFinalClampCount(summary.getFinalClampCount() + (isClampedToCopyEnd(row) ? 1 : 0));
+            // A peer may just have sent the copy's last records.
+            summary.setLookupPending(summary.getLookupPending()
+                    || (row.tracked().state == TranslationState.CLAMPED && reading.isCommitDue(row)));
         } else if (state == TranslationState.CLAMPED) {
             summary.setMissingRecordCount(summary.getMissingRecordCount() + described.getMissingRecordCount());
             clampedTopics.add(row.getTopic());
