@@ -14,6 +14,9 @@ Records could use 40% of their worker's reserve. `check` compared the load with 
 | Leasing the reserves of idle workers | Not built. A worker could reconnect only once every lease of its reserve has expired, which takes 7 s after each cut. |
 | Smaller reserves | Not built. A handshake takes 45 kB, and a new leader beside old workers would exceed the budget. |
 
+On the testbed, with two workers per site and backlogs in both directions, one run each, the link carried 2.99 and 3.08 of 4 Mbit/s, against 2.89 and 2.91 with release 0.3.0.
+All four figures include Ethernet headers, which 0.3.0 did not charge. **A quarter of such a budget thus stays unused.**
+
 **Cost.** None. A backlog at only some workers still leaves the others' reserves unused.
 
 **Tests.** `LinkBudgetsTest.backlogsWithALeaseAlsoUseTheirReserves`, `LoadCheckTest`

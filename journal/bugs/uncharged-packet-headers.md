@@ -30,6 +30,9 @@ Workers, the shaper and the packet-level link all counted IP packets, whereas an
 
 **Cost.** A backlog moves 1.2% less payload in full packets, and about 1.8% if the other direction's acknowledgements share the budget. Earlier figures of link use are in IP bytes.
 
+The excess was small: by arithmetic, the worst second of 98.1% in IP bytes is 99.8% in frames, or 100.4% with an acknowledgement per packet. No real run showed one.
+At 100 Mbit/s with 1% loss, one run each, the packet-level link's worst second was 98.5% in frames before the change and 98.3% after it.
+
 **Test.** All five cases of `SocketGateTest.chargesWholePackets` fail without it.
 
 **What remains.** A socket cannot see a VLAN tag, a tunnel that keeps the segment size, or a queue of other traffic that [empties at once](../disturbed-senders.md#what-remains).
