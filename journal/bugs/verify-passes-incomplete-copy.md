@@ -15,3 +15,10 @@ the origin's exports was not needed once [absent copies lag](uncopied-topic-repo
 **Test.** `CopyVerifierIT`
 
 **Cost.** One to ten seconds of waiting, exit code 1 during a backlog, and a second read of compacted partitions with deletions.
+
+## A lost site's copies
+
+**Found by** an independent model's test of the runbooks. `verify` exited with 0 while a replacement site had 605 of a lost site's 5,000 records, because it examined only the configured sites.
+No origin is left to compare with, so it now says that, and exits with 1 while the workers report that they await a survivor's records or ACLs. The JSON has two new fields. Comparing with a survivor's copy was not built.
+
+**Test.** `CompletenessWaiterTest.copiesOfALostSiteAreIncompleteWhileASurvivorHasMore`.

@@ -18,6 +18,10 @@ record CompletenessWaiter(StatusSource source, Duration timeout) {
     /** Bounds the time between a worker's measurement of the lag and its report. */
     private static final long MAX_REPORT_AGE_MS = 1_000;
 
+    /** A lost origin has no flow in the status, so only these problems show that one of its copies lacks records. */
+    private static final Set<String> UNFILLED_COPY_PROBLEMS =
+            Set.of("longer_copy_at_peer", "copy_awaits_acls", "adoption_deferred");
+
     @FunctionalInterface
     interface StatusSource {
         SiteStatus fetchStatus() throws IOException;
@@ -37,6 +41,22 @@ record CompletenessWaiter(StatusSource source, Duration timeout) {
             }
             if (incompleteOrigins.isEmpty() || System.nanoTime() - startNanos >= timeout.toNanos()) {
                 return incompleteOrigins;
+            }
+            Thread.sleep(POLL_INTERVAL.toMillis());
+        }
+    }
+
+    /** Returns whether all workers confirm that no survivor has records of a lost site which they still await. */
+    boolean waitForSurvivorRecords() throws IOException, InterruptedException {
+        long startNanos = System.nanoTime();
+        while (true) {
+            SiteStatus status = source.fetchStatus();
+            boolean complete = status.workers().stream().anyMatch(SiteStatus.Worker::leader)
+                    && status.workers().stream().allMatch(SiteStatus.Worker::reachable)
+                    && UNFILLED_COPY_PROBLEMS.stream()
+                            .allMatch(kind -> status.problemCounts().getOrDefault(kind, 0) == 0);
+            if (complete || System.nanoTime() - startNanos >= timeout.toNanos()) {
+                return complete;
             }
             Thread.sleep(POLL_INTERVAL.toMillis());
         }

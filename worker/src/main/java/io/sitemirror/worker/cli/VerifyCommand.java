@@ -24,10 +24,12 @@ import picocli.CommandLine.Mixin;
         footer = {
             "%nIt reads every record at both sites. Exit code 0 means that the copies have every record that their origins had when it began.",
             "%nIt exits with 1 for a missing, repeated, altered or foreign record, for a deleted key that a copy still has, and for a copy that is absent, paused, blocked or over 10 s behind.",
-            "%nIt cannot compare records that the origin has deleted, compacted or lost. Both ends use the workers' batch decoder, so it cannot find a fault of that decoder."
+            "%nIt cannot compare records that the origin has deleted, compacted or lost. Of a lost site's copies, it checks only that the workers await no survivor's records. Both ends use the workers' batch decoder, so it cannot find a fault of that decoder."
         })
 final class VerifyCommand implements Callable<Integer> {
-    record Report(boolean verified, List<VerificationReport> origins) {}
+    /** The copies of {@code lostSites} have no origin to be compared with, and may be {@code lostSitesBehind} a survivor's. */
+    record Report(
+            boolean verified, List<VerificationReport> origins, List<String> lostSites, boolean lostSitesBehind) {}
 
     @Mixin
     private SiteOptions options;
@@ -36,16 +38,24 @@ final class VerifyCommand implements Callable<Integer> {
     private Output output;
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, InterruptedException {
         LocalSite site = options.loadSite();
         try (WorkerClient workers = new WorkerClient(site)) {
             CopyVerifier.Origin relay =
                     DigestService.connectThrough(workers.getTransport(), site.name(), workers.findWorker(site.name()));
+            List<String> lostSites = List.copyOf(site.config().lostSites());
+            boolean lostSitesBehind = !lostSites.isEmpty()
+                    && !new CompletenessWaiter(workers::fetchStatus, CompletenessWaiter.DEFAULT_TIMEOUT)
+                            .waitForSurvivorRecords();
             TopicCatalog catalog = site.readCatalog();
             List<VerificationReport> origins = site.getOtherSites().parallelStream()
                     .map(Failable.asFunction(origin -> verifyOrigin(site, origin, relay, workers, catalog)))
                     .toList();
-            Report report = new Report(origins.stream().allMatch(VerificationReport::isVerified), origins);
+            Report report = new Report(
+                    !lostSitesBehind && origins.stream().allMatch(VerificationReport::isVerified),
+                    origins,
+                    lostSites,
+                    lostSitesBehind);
             output.printReport(report, () -> printReport(report));
             return ExitCode.fromResult(report.verified());
         }
@@ -94,6 +104,14 @@ final class VerifyCommand implements Callable<Integer> {
                     formatCount(origin.getUncomparableRecords()),
                     formatCount(origin.getTrailingOffsets())
                 }));
+        if (!report.lostSites().isEmpty()) {
+            output.printLine(String.join(", ", report.lostSites())
+                    + ": lost, so these sites' copies were not compared."
+                    + (report.lostSitesBehind() ? " They may still lack records that a survivor holds." : ""));
+        }
+        if (report.lostSitesBehind()) {
+            output.printLine("  Fix: resolve what 'sitemirror status' shows, and repeat the command.");
+        }
         for (VerificationReport origin : report.origins()) {
             origin.getDifferences()
                     .forEach(difference -> output.printLine(

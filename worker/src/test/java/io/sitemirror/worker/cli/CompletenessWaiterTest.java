@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CompletenessWaiterTest {
     @Test
@@ -28,6 +30,29 @@ class CompletenessWaiterTest {
 
         assertThat(findIncompleteOrigins(0L, time, Duration.ofMinutes(1))).isEmpty();
         assertThat(findIncompleteOrigins(300_000L, time, Duration.ZERO)).containsExactly("north");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "origin_recreated, true",
+        "longer_copy_at_peer, false",
+        "copy_awaits_acls, false",
+        "adoption_deferred, false"
+    })
+    void copiesOfALostSiteAreIncompleteWhileASurvivorHasMore(String problemKind, boolean expected) throws Exception {
+        SiteStatus status = new SiteStatus(
+                "west",
+                List.of(new SiteStatus.Worker("a:1", true, true)),
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                Map.of(problemKind, 1),
+                List.of(),
+                Map.of());
+
+        assertThat(new CompletenessWaiter(() -> status, Duration.ZERO).waitForSurvivorRecords())
+                .isEqualTo(expected);
     }
 
     private static Set<String> findIncompleteOrigins(long lagMs, Instant time, Duration timeout) throws Exception {
