@@ -89,13 +89,13 @@ public final class RelayedTopics {
             Map<String, OriginTopic> topics = new HashMap<>();
             for (RemoteTopic copy : catalog.remoteTopics().values()) {
                 OriginTopic origin = copy.origin();
-                if (!copy.aclsMissing()
+                boolean originLost = current.lostSites().contains(origin.site());
+                // No other list names a lost site's topic. Without an authorizer here, its entry would mean that all
+                // may read it.
+                if ((!copy.aclsMissing() || (originLost && localPolicy != AclPolicy.NO_AUTHORIZER))
                         && !origin.site().equals(target)
                         && TopicNames.isServedTo(current, target, origin)) {
-                    topics.put(
-                            copy.name(),
-                            renameToCopy(
-                                    annotateOrigin(copy, current.lostSites().contains(origin.site()))));
+                    topics.put(copy.name(), renameToCopy(annotateOrigin(copy, originLost)));
                 }
             }
             List<OriginTopic> uncopiedTopics = origins.getExports().values().stream()

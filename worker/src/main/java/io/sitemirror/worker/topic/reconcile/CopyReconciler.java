@@ -177,7 +177,7 @@ final class CopyReconciler {
         }
     }
 
-    /** Returns the names of the copies that may receive no records, and reports those for which a site offers any. */
+    /** Returns the names of the copies that may receive no records, and reports those for which a site offers or may need any. */
     private Set<String> findUnprotectedCopies(
             Map<String, ExpectedCopy> expectedCopies,
             List<RelayedTopic> relayedTopics,
@@ -191,7 +191,11 @@ final class CopyReconciler {
                 .apply(expected.origin())
                 .ifPresent(problem -> {
                     names.add(name);
-                    if (expected.exported() || relayedNames.contains(name)) {
+                    // A site that replaces a lost one may not learn of a withheld copy.
+                    if (expected.exported()
+                            || relayedNames.contains(name)
+                            || (isLost(expected.origin())
+                                    && findWritableCopy(context.store().getState(), name) != null)) {
                         context.problems().report(problem.kind(), problem.subject(), problem.cause(), problem.fix());
                     }
                 }));

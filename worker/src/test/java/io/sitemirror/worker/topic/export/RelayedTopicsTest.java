@@ -23,6 +23,7 @@ import java.util.Map;
 import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Site {@code harbor} learns about the copy of {@code north} at {@code east}. */
@@ -33,6 +34,8 @@ class RelayedTopicsTest {
 
     private MirrorConfig config = TestConfigs.createThreeSites("");
     private Map<Integer, AdoptedPrefix> adoptedPrefixes = Map.of();
+    private AclPolicy peerPolicy = AclPolicy.NO_AUTHORIZER;
+    private boolean withheld;
     private final ManualScheduler scheduler = new ManualScheduler();
     private final SimulatedNetwork network = new SimulatedNetwork(scheduler);
     private final Map<String, WorkerInfo> leaders = new HashMap<>();
@@ -68,13 +71,7 @@ class RelayedTopicsTest {
     @ValueSource(booleans = {true, false})
     void peerMarksAnAdoptedCopyOnceItsOriginIsLost(boolean originLost) {
         if (originLost) {
-            config = TestConfigs.parse("""
-                    sites:
-                      east: {bootstrap.servers: "127.0.0.1:2", workers: "127.0.0.1:12"}
-                      harbor: {bootstrap.servers: "127.0.0.1:3", workers: "127.0.0.1:13"}
-                    lost-sites: [north]
-                    tls: {enabled: false}
-                    """, "harbor");
+            declareOriginLost();
         }
         adoptedPrefixes = Map.of(0, new AdoptedPrefix(5, new OriginPosition(ORIGIN.topicId(), -1, 5)));
 
@@ -82,6 +79,31 @@ class RelayedTopicsTest {
 
         assertThat(harbor.listTopics())
                 .containsExactly(new RelayedTopics.RelayedTopic(ORIGIN, "east", true, false, originLost));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, DENY_BY_DEFAULT, true", "true, NO_AUTHORIZER, false", "false, DENY_BY_DEFAULT, false"})
+    void peerListsAWithheldCopyOfALostOriginAsARestrictedOne(boolean originLost, AclPolicy policy, boolean listed) {
+        if (originLost) {
+            declareOriginLost();
+        }
+        peerPolicy = policy;
+        withheld = true;
+
+        publishCopy(!originLost, FormerTopics.NONE);
+
+        assertThat(harbor.listTopics())
+                .isEqualTo(listed ? List.of(new RelayedTopics.RelayedTopic(ORIGIN, "east", false)) : List.of());
+    }
+
+    private void declareOriginLost() {
+        config = TestConfigs.parse("""
+                    sites:
+                      east: {bootstrap.servers: "127.0.0.1:2", workers: "127.0.0.1:12"}
+                      harbor: {bootstrap.servers: "127.0.0.1:3", workers: "127.0.0.1:13"}
+                    lost-sites: [north]
+                    tls: {enabled: false}
+                    """, "harbor");
     }
 
     private RelayedTopics startLeader(String site) {
@@ -98,12 +120,13 @@ class RelayedTopicsTest {
         Map<String, WorkerInfo> otherLeaders = new HashMap<>(leaders);
         otherLeaders.remove("harbor");
         subscriptions.get("harbor").setLeaders(otherLeaders);
-        RemoteTopic copy =
-                new RemoteTopic(ORIGIN, COPY_NAME, new Uuid(2, 2), 8, 0, exported).withAdoptedPrefixes(adoptedPrefixes);
+        RemoteTopic copy = new RemoteTopic(ORIGIN, COPY_NAME, new Uuid(2, 2), 8, 0, exported)
+                .withAdoptedPrefixes(adoptedPrefixes)
+                .withAclsMissing(withheld);
         east.publishCopies(
                 new TopicCatalog(true, Map.of(), Map.of(COPY_NAME, copy), Map.of()),
                 Map.of(COPY_NAME, former),
-                AclPolicy.NO_AUTHORIZER);
+                peerPolicy);
         scheduler.advanceTime(Duration.ofSeconds(10));
     }
 }

@@ -178,7 +178,8 @@ class CopyAdmissionIT {
         harbor.runCyclesUntil(() -> {});
         assertThat(harbor.findProblems(copy))
                 .as("problems while no peer has the copy")
-                .isEmpty();
+                .extracting(Problem::kind)
+                .isEqualTo(originState.equals("lost") && created ? List.of("copy_awaits_acls") : List.of());
         harbor.relayedTopics.add(new RelayedTopic(origin, "east", false, originState.equals("deleted")));
         harbor.clockOffset = harbor.clockOffset.plusSeconds(7);
         for (int cycleIndex = 0; cycleIndex < 3; cycleIndex++) {
