@@ -10,6 +10,8 @@ import io.sitemirror.worker.position.query.FailoverReport;
 import io.sitemirror.worker.position.query.FailoverReport.State;
 import io.sitemirror.worker.position.query.MoveRequest;
 import io.sitemirror.worker.position.query.Verdict;
+import io.sitemirror.worker.position.session.ShardId;
+import io.sitemirror.worker.testing.SimulatedLog;
 import io.sitemirror.worker.testing.TestConfigs;
 import io.sitemirror.worker.topic.OriginTopic;
 import io.sitemirror.worker.topic.RemoteTopic;
@@ -72,6 +74,41 @@ class FailoverEvidenceTest extends PositionScenario {
         assertThat(group.state()).isEqualTo(State.WOULD_SKIP);
         assertThat(group.skippedRecordCount()).isNull();
         assertThat(runFailover(harbor, null).state()).isEqualTo(State.READY);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"400, true", "1000, false"})
+    void restoredSiteWouldSkipTheUnreadRecordsOfATopicThatItHasLost(long position, boolean skips) {
+        long commitsEndOffset =
+                north.coordinator.getLog(GroupRecord.TOPIC, READER).getEndOffset();
+        SimulatedLog stateLog = north.coordinator.getLog(ShardId.STATE_TOPIC, READER);
+        long stateEndOffset = stateLog.getEndOffset();
+        runReader(north, position);
+        north.stopSite();
+        deleteOrigin(north, "orders");
+        north.coordinator.truncateLog(READER, commitsEndOffset);
+        stateLog.truncate(stateEndOffset);
+        north.restoreWorkers();
+        mesh.advanceSeconds(20);
+
+        FailoverReport.Group group = runFailover(north, null);
+
+        assertThat(group.state() == State.WOULD_SKIP)
+                .as("state %s", group.state())
+                .isEqualTo(skips);
+        assertThat(group.unfinishedDeletedTopics()).isEqualTo(skips ? List.of("orders") : List.of());
+    }
+
+    @Test
+    void groupRestartsWhereItsUnfinishedTopicWasDeletedUnderIt() {
+        runReader(north, 400);
+        deleteOrigin(north, "orders");
+        assertThat(runFailover(north, null).state()).isEqualTo(State.READY);
+
+        north.killWorkers();
+        north.restoreWorkers();
+        mesh.advanceSeconds(20);
+        assertThat(runFailover(north, null).state()).isEqualTo(State.READY);
     }
 
     @ParameterizedTest

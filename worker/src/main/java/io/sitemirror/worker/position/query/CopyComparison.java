@@ -22,6 +22,7 @@ record CopyComparison(MoveSites sites, GroupSummary local, List<GroupSummary> ot
     List<String> listUnfinishedTopics() {
         if (others.stream()
                 .allMatch(other -> other.getUnfinishedDeletedTopicsCount()
+                                + other.getUnfinishedTopicsOfTargetCount()
                                 + other.getFormerTopicEndsCount()
                                 + other.getUnreadLostTailTopicsCount()
                         == 0)) {
@@ -32,7 +33,7 @@ record CopyComparison(MoveSites sites, GroupSummary local, List<GroupSummary> ot
                 .flatMap(source -> source.getUnfinishedDeletedTopicsList().stream())
                 .filter(topic -> local.containsFirstMissingPartitions(topic)
                         || streamFinalEnds().anyMatch(end -> end.getTopic().equals(topic) && mayPass(end, targetEnds)));
-        return Stream.of(deletedTopics, streamShorterFormerTopics(), streamLostTails())
+        return Stream.of(deletedTopics, streamLostTopics(), streamShorterFormerTopics(), streamLostTails())
                 .flatMap(Function.identity())
                 .distinct()
                 .sorted()
@@ -88,6 +89,13 @@ record CopyComparison(MoveSites sites, GroupSummary local, List<GroupSummary> ot
                         && entry.getValue() > local.getDeclaredPartitionCountsOrDefault(entry.getKey(), 0))
                 .map(Map.Entry::getKey);
         return Stream.concat(committed, declared).distinct().sorted().toList();
+    }
+
+    /** A restored target has lost such a topic. One that has deleted it under the group has given its records up. */
+    private Stream<String> streamLostTopics() {
+        return others.stream()
+                .flatMap(other -> other.getUnfinishedTopicsOfTargetList().stream())
+                .filter(local.getUnseenTopicsList()::contains);
     }
 
     /** A target that has the gap itself is {@code DIVERGED}, the state that operators name in the gate's accept parameter. */

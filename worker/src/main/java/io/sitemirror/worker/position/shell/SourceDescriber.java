@@ -70,6 +70,7 @@ final class SourceDescriber {
         describeDeclaration();
         Set<String> unmatchedTopics = new TreeSet<>();
         Set<String> unfinishedTopics = new TreeSet<>();
+        Set<String> unfinishedTopicsOfTarget = new TreeSet<>();
         for (Row row : reading.rows) {
             OriginPartition origin = scope.findExportedOrigin(row.getPartition(), target);
             if (origin == null) {
@@ -94,10 +95,15 @@ final class SourceDescriber {
                     summary.addUnreadLostTailTopics(targetName);
                 }
             }
-            if (!addMirroredTopic(row.getPartition(), targetName)
-                    && (isReadHere(row.getTopic()) || hasRemovedSource(row))
-                    && addFinalCopyEnd(row.getPartition(), reading.findStart(row), targetName)) {
-                unfinishedTopics.add(targetName);
+            if (addMirroredTopic(row.getPartition(), targetName)) {
+                continue;
+            }
+            if (isReadHere(row.getTopic()) || hasRemovedSource(row)) {
+                if (addFinalCopyEnd(row.getPartition(), reading.findStart(row), targetName)) {
+                    unfinishedTopics.add(targetName);
+                }
+            } else if (isReadAtTarget(row) && reading.hasUnreadRecords(row.getPartition(), reading.findStart(row))) {
+                unfinishedTopicsOfTarget.add(targetName);
             }
         }
         for (TopicPartition partition : reading.listResetPolicyPartitions()) {
@@ -113,6 +119,7 @@ final class SourceDescriber {
         return summary.setListsMirroredTopics(true)
                 .addAllUnmatchedTopics(unmatchedTopics)
                 .addAllUnfinishedDeletedTopics(unfinishedTopics)
+                .addAllUnfinishedTopicsOfTarget(unfinishedTopicsOfTarget)
                 .build();
     }
 
@@ -132,6 +139,13 @@ final class SourceDescriber {
         if (hasUnmirroredTopic && !currentTopics.isEmpty()) {
             summary.setPartlyMirrored(true);
         }
+    }
+
+    /** Returns whether the current commit in the row, or for a seed in its topic, is one of the target. */
+    private boolean isReadAtTarget(Row row) {
+        return row.isCommit()
+                ? row.tracked().source.equals(target)
+                : committingSitesByTopic.getOrDefault(row.getTopic(), Set.of()).contains(target);
     }
 
     /** No site speaks for a removed one, so each describes its own copy. */

@@ -31,6 +31,7 @@ final class TargetDescriber {
     private final Set<String> activeClampedTopics = new TreeSet<>();
     private final Set<String> raisedUnreadTopics = new TreeSet<>();
     private final Set<String> unmatchedTopics = new TreeSet<>();
+    private final Set<String> unseenTopics = new TreeSet<>();
     private final Map<String, Integer> firstMissingPartitions = new TreeMap<>();
     private final List<GroupSummary.Position> raisedPositions = new ArrayList<>();
     private final GroupReading reading;
@@ -91,6 +92,7 @@ final class TargetDescriber {
                 .addAllClampedTopics(clampedTopics)
                 .addAllActiveClampedTopics(activeClampedTopics)
                 .addAllUnmatchedTopics(unmatchedTopics)
+                .addAllUnseenTopics(unseenTopics)
                 .addAllRaisedUnreadTopics(raisedUnreadTopics)
                 .addAllMissingTopics(firstMissingPartitions.keySet())
                 .putAllFirstMissingPartitions(firstMissingPartitions)
@@ -147,6 +149,9 @@ final class TargetDescriber {
         }
         if (state == TranslationState.NO_PARTITION) {
             firstMissingPartitions.merge(row.getTopic(), partition.partition(), Math::min);
+            if (row.position().topicId == null && row.position().recordOffset == Position.NO_OFFSET) {
+                unseenTopics.add(row.getTopic());
+            }
             summary.setFinalClampCount(summary.getFinalClampCount() + (isClampedToCopyEnd(row) ? 1 : 0));
             // A peer may just have sent the copy's last records.
             summary.setLookupPending(summary.getLookupPending()
