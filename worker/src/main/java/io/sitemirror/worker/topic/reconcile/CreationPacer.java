@@ -68,6 +68,6 @@ final class CreationPacer {
             }
             batch.put(entry.getKey(), entry.getValue());
         }
-        createCopies.apply(batch);
+        Set<String> unused = createCopies.apply(batch);
     }
 }
