@@ -10,8 +10,9 @@ A former member's later commits were checked, but passed because its first one h
 **Fix.** A former member's commits never use that exemption. An `assign()` consumer's commits are checked at each change of the leader epoch, up to the latest epoch that existed at its move.
 Checking every change was rejected: a consumer that fetches through another gateway would then be refused after any recreation.
 
-It is still missed if the consumer reconnects after its first commit, or calls `committed()` before it.
+That was kept per connection, so a reconnection after the first commit passed the records, and so did a call of `committed()` before it. The gateway now keeps it per group (`MovedConsumers`).
+A consumer that has asked for its offset may have started there, so it is checked only if this gateway has seen it begin to fetch later. It is still missed if it then commits or fetches through another gateway.
 
-**Test.** `OffsetCommitHandlerTest.prefetchedRecordsDoNotPassALostTailAfterAnAcceptedCommit`.
+**Test.** The `prefetchedRecords` cases of `OffsetCommitHandlerTest`, of which the one at another gateway is expected to fail.
 
 **Cost.** One query to the workers per such change.

@@ -18,6 +18,9 @@ A Java member repeated all 50 stranded records before the fix, and none after it
 
 A position in a leader epoch that the copy has not reached is still deferred. A group that stops can get the other site's last checkpoint instead. Both only repeat.
 
-**Test.** The `BeyondTheCopy` cases of `PositionEquivalenceTest`.
+**Still open,** found by an independent model's test: only the gateway that has seen a member lets it commit before it rejoins. Behind two gateways, 6 of 12 Java groups repeated the stranded records. Sarama sends no such commit at all.
+The member's ID could name its former site, but not when its session ended. Without that, a member that was paused through a reset would undo the reset, which skips. No fix was built.
+
+**Test.** The `BeyondTheCopy` cases of `PositionEquivalenceTest`. `HandoverTest.memberCommitsThroughAnotherGatewayBeforeItRejoins` is expected to fail.
 
 **Cost.** A new format. While a position is beyond the copy, tools at the brokers see that metadata, and so do clients of a gateway of the previous release.

@@ -10,6 +10,7 @@ import io.sitemirror.gateway.log.AmbiguousPositionException;
 import io.sitemirror.gateway.log.LocalPosition;
 import io.sitemirror.gateway.log.PartitionLog;
 import io.sitemirror.gateway.numbering.VirtualOffsets;
+import io.sitemirror.gateway.site.ClientPositions;
 import io.sitemirror.gateway.transport.Request;
 import io.sitemirror.worker.proto.GroupStartQuery;
 import java.util.ArrayList;
@@ -47,9 +48,6 @@ final class OffsetCommitHandler {
         final CompletableFuture<LocalPosition> lookup;
 
         SessionPositions.@Nullable Entry previous;
-
-        /** See {@link SessionPositions.Entry}. */
-        long prefetchedEpochStart;
 
         /** Null while the decision needs the group's current position. */
         @Nullable
@@ -191,8 +189,6 @@ final class OffsetCommitHandler {
                 long position = commit.request.committedOffset();
                 SessionPositions.Entry previous = positions.findEntry(body.groupId(), commit.virtual);
                 commit.previous = previous;
-                commit.prefetchedEpochStart =
-                        previous == null ? VirtualOffsets.BEGINNING : previous.prefetchedEpochStart();
                 if (local == null
                         && commit.log.getLeaderId() < 0
                         && previous != null
@@ -205,7 +201,7 @@ final class OffsetCommitHandler {
                         && formerSite == null
                         && previous != null
                         && (isMember() || !previous.queried())
-                        && !previous.mayEnterPrefetchedEpoch(position)
+                        && !mayHavePrefetched(commit, previous.position())
                         && (previous.confirmed() || CommitCheck.isUndecidable(position, local))) {
                     commit.pendingDecision = check.decideSuccessor(commit.log, position, local, previous);
                 } else if (!(LookupFailures.findFailure(commit.lookup) instanceof BeyondOriginException)) {
@@ -258,13 +254,25 @@ final class OffsetCommitHandler {
                     clientId,
                     isMember(),
                     context.site().members().isHighestCommit(body.groupId(), commit.virtual, position),
-                    formerSite != null || (previous != null && previous.mayEnterPrefetchedEpoch(position)));
+                    formerSite != null
+                            || mayHavePrefetched(
+                                    commit,
+                                    previous == null || previous.queried() ? start.position() : previous.position()));
             Throwable failure = LookupFailures.findFailure(commit.lookup);
             if (failure instanceof AmbiguousPositionException) {
                 return completedFuture(check.returnToStart(committer, commit.log, position, start));
             }
-            if (previous == null && !isMember() && !start.facts().getLocal() && commit.log.isCopy()) {
-                commit.prefetchedEpochStart = commit.log.getProvenance().getLatestEpochStart();
+            if ((previous == null || previous.queried())
+                    && !isMember()
+                    && !start.facts().getLocal()
+                    && commit.log.isCopy()) {
+                context.site()
+                        .movedConsumers()
+                        .recordMove(
+                                body.groupId(),
+                                commit.log.getPartition().topicPartition(),
+                                commit.log.getProvenance().getLatestEpochStart(),
+                                previous != null);
             }
             if (failure != null || UnreadableStarts.isUnreadable(commit.log, start.facts())) {
                 int storedEpoch = requireNonNull(stored.partitions()
@@ -277,6 +285,23 @@ final class OffsetCommitHandler {
                 return check.decideReset(clientId, commit.log, start);
             }
             return check.decideFirst(committer, commit.log, position, commit.lookup.join(), start);
+        }
+
+        private boolean mayHavePrefetched(PartitionCommit commit, long previousPosition) {
+            TopicPartition partition = commit.log.getPartition().topicPartition();
+            long position = commit.request.committedOffset();
+            return !isMember()
+                    && context.site()
+                            .movedConsumers()
+                            .mayHavePrefetched(
+                                    body.groupId(),
+                                    partition,
+                                    previousPosition,
+                                    position,
+                                    () -> context.site()
+                                                    .clientPositions()
+                                                    .findStart(request.header().clientId(), partition, position)
+                                            != ClientPositions.UNKNOWN_START);
         }
 
         private CompletableFuture<Void> applyDecisions(
@@ -365,8 +390,7 @@ final class OffsetCommitHandler {
                                         commit.request.committedOffset(),
                                         decision.offset(),
                                         decision.confirmed(),
-                                        /* queried= */ false,
-                                        commit.prefetchedEpochStart));
+                                        /* queried= */ false));
                     }
                 });
             });

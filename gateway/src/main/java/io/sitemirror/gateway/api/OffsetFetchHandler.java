@@ -250,7 +250,11 @@ final class OffsetFetchHandler {
                         .recordCheckpoint(
                                 request.header().clientId(), log.getPartition().topicPartition(), position);
             }
-            SessionPositions.Entry previous = positions.findEntry(body.groupId(), partition);
+            if (positions.findEntry(body.groupId(), partition) == null) {
+                context.site()
+                        .movedConsumers()
+                        .recordQuery(body.groupId(), log.getPartition().topicPartition());
+            }
             positions.putEntry(
                     body.groupId(),
                     partition,
@@ -258,8 +262,7 @@ final class OffsetFetchHandler {
                             position,
                             start.committedOffset(),
                             VirtualOffsets.isSameEpoch(start.position(), start.localPosition()),
-                            /* queried= */ true,
-                            previous == null ? VirtualOffsets.BEGINNING : previous.prefetchedEpochStart()));
+                            /* queried= */ true));
             return new OffsetFetchResponsePartition()
                     .setCommittedOffset(position)
                     .setMetadata(start.metadata());

@@ -1,6 +1,5 @@
 package io.sitemirror.gateway.api;
 
-import io.sitemirror.gateway.numbering.VirtualOffsets;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -18,21 +17,8 @@ final class SessionPositions {
      *     to pass them. That is unknown while the position is in a leader epoch which the copy has not reached.
      * @param queried whether it is an answer to OffsetFetch. A new member starts there, but an {@code assign()} consumer
      *     can have asked while it runs.
-     * @param prefetchedEpochStart the start of the latest leader epoch whose records the consumer can have fetched at its
-     *     former site, or 0
      */
-    record Entry(long position, long committedOffset, boolean confirmed, boolean queried, long prefetchedEpochStart) {
-        Entry(long position, long committedOffset, boolean confirmed, boolean queried) {
-            this(position, committedOffset, confirmed, queried, VirtualOffsets.BEGINNING);
-        }
-
-        /** Returns whether the consumer can have entered the leader epoch of {@code nextPosition} without reading this log. */
-        boolean mayEnterPrefetchedEpoch(long nextPosition) {
-            return position < prefetchedEpochStart
-                    && nextPosition > position
-                    && !VirtualOffsets.isSameEpoch(position, nextPosition);
-        }
-    }
+    record Entry(long position, long committedOffset, boolean confirmed, boolean queried) {}
 
     private final Map<TopicPartition, Entry> entries = new HashMap<>();
     private final Set<TopicPartition> startedPartitions = new HashSet<>();

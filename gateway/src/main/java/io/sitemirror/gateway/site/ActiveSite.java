@@ -64,7 +64,8 @@ public final class ActiveSite implements AutoCloseable {
                         workers,
                         memory.getMembers(),
                         memory.getResets(),
-                        new ClientPositions(),
+                        new ClientPositions(Runtime.getRuntime().maxMemory() / 2),
+                        new MovedConsumers(),
                         new KnownProducers(brokers::describeProducers),
                         startNanos));
     }

@@ -1,11 +1,15 @@
 package io.sitemirror.gateway.site;
 
+import io.sitemirror.gateway.monitoring.CloseReason;
+import io.sitemirror.gateway.transport.CloseException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +25,9 @@ public final class ClientPositions {
     private static final int MAX_ENTRY_COUNT = 1_000_000;
     private static final int MAX_DELETED_START_COUNT = 1_000;
 
+    /** The heap that a run and the rest of its consumer's state in that partition need, rounded up. */
+    private static final int HEAP_BYTES_PER_RUN = 1 << 10;
+
     /** A hash keeps the entry of a long client ID small. A collision has the effect of a shared ID. */
     private record Key(int clientIdHash, TopicPartition partition) {
         Key(String clientId, TopicPartition partition) {
@@ -28,13 +35,30 @@ public final class ClientPositions {
         }
     }
 
+    private final AtomicInteger runCount = new AtomicInteger();
+    private final long maxRunCount;
     private final Map<Key, List<FetchRun>> runs = new ConcurrentHashMap<>();
     private final Set<Key> outOfRangeKeys = ConcurrentHashMap.newKeySet();
     private final Map<Key, List<Long>> deletedStarts = new ConcurrentHashMap<>();
     private final Map<Key, Long> checkpoints = new ConcurrentHashMap<>();
 
-    /** Records where a connection has begun to fetch. It must call {@link #removeRun} when it closes. */
+    /** The runs of all connections may use {@code heapBytes}. */
+    public ClientPositions(long heapBytes) {
+        maxRunCount = heapBytes / HEAP_BYTES_PER_RUN;
+    }
+
+    /**
+     * Records where a connection has begun to fetch. It must call {@link #removeRun} when it closes.
+     *
+     * @throws CompletionException with a {@link CloseException} if the heap for runs is exhausted. The close also frees the partitions that it no longer fetches.
+     */
     public FetchRun addRun(String clientId, TopicPartition partition, long position) {
+        if (runCount.incrementAndGet() > maxRunCount) {
+            runCount.decrementAndGet();
+            throw new CompletionException(new CloseException(
+                    CloseReason.MEMORY,
+                    "All connections together have fetched the limit of " + maxRunCount + " partitions"));
+        }
         FetchRun run = new FetchRun(position);
         runs.merge(
                 new Key(clientId, partition),
@@ -44,6 +68,7 @@ public final class ClientPositions {
     }
 
     public void removeRun(String clientId, TopicPartition partition, FetchRun run) {
+        runCount.decrementAndGet();
         runs.computeIfPresent(new Key(clientId, partition), (key, known) -> {
             List<FetchRun> others =
                     known.stream().filter(other -> !other.equals(run)).toList();

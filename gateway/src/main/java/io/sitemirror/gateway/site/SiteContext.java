@@ -17,6 +17,7 @@ public record SiteContext(
         MemberRegistry members,
         PendingResets resets,
         ClientPositions clientPositions,
+        MovedConsumers movedConsumers,
         KnownProducers producers,
         long startNanos) {
     /** Returns the time since {@link #startNanos}. */

@@ -4,6 +4,7 @@ import static io.sitemirror.gateway.api.SimulatedSite.COPY_PARTITION;
 import static io.sitemirror.gateway.api.SimulatedSite.ROUTE;
 import static io.sitemirror.gateway.api.SimulatedSite.callSession;
 import static io.sitemirror.gateway.testing.SimulatedLog.toPosition;
+import static io.sitemirror.testing.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.gateway.numbering.Namespace;
@@ -43,6 +44,17 @@ class HandoverTest extends GroupScenario {
         assertThat(sendHeartbeat("member")).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
         assertThat(commitAsMember(COPY_PARTITION, toPosition(108))).isEqualTo(Errors.NONE);
         assertThat(site.getCopyOffset()).isEqualTo(8);
+    }
+
+    @Test
+    void memberCommitsThroughAnotherGatewayBeforeItRejoins() throws Exception {
+        site.members.removeMember("billing", "member");
+        Errors error = commitAsMember(COPY_PARTITION, toPosition(108));
+
+        expectFailure(
+                "gateway-rejoin-repeats-stranded-records",
+                "UNKNOWN_MEMBER_ID",
+                () -> assertThat(error).isEqualTo(Errors.NONE));
     }
 
     @Test

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.gateway.log.LocalPrefix;
 import io.sitemirror.gateway.numbering.VirtualOffsets;
+import io.sitemirror.gateway.site.MovedConsumers;
 import io.sitemirror.gateway.site.PendingResets;
 import io.sitemirror.worker.route.Route;
 import java.time.Duration;
@@ -268,6 +269,49 @@ class OffsetCommitHandlerTest extends GroupScenario {
         replaceTail();
         commitPosition(toPosition(105));
         site.startEditor = start -> start.setLocal(true).setRunning(true);
+        reconnect();
+        commitPosition(IN_REPLACEMENT);
+
+        assertThat(site.getCopyOffset()).isEqualTo(5);
+    }
+
+    /** A consumer that has started at the answer fetches from there, or through another gateway. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void prefetchedRecordsDoNotPassALostTailAfterAQuery(boolean prefetched) throws Exception {
+        site.storeCopyOffset(4);
+        replaceTail();
+        fetchPosition();
+        commitPosition(toPosition(105));
+        site.startEditor = start -> start.setLocal(true).setRunning(true);
+        if (prefetched) {
+            fetchRecords(openReader(), IN_REPLACEMENT);
+        }
+
+        assertThat(commitPosition(IN_REPLACEMENT)).isEqualTo(Errors.NONE);
+        assertThat(site.getCopyOffset()).isEqualTo(prefetched ? 5 : 12);
+    }
+
+    @Test
+    void restartEndsTheRefusalsOfAMovedConsumer() throws Exception {
+        site.storeCopyOffset(4);
+        replaceTail();
+        commitPosition(toPosition(105));
+        site.startEditor = start -> start.setLocal(true).setRunning(true);
+        reconnect();
+        fetchPosition();
+
+        assertThat(commitPosition(IN_REPLACEMENT)).isEqualTo(Errors.NONE);
+        assertThat(site.getCopyOffset()).isEqualTo(12);
+    }
+
+    @Test
+    void prefetchedRecordsDoNotPassALostTailAtAnotherGateway() throws Exception {
+        site.storeCopyOffset(4);
+        replaceTail();
+        commitPosition(toPosition(105));
+        site.startEditor = start -> start.setLocal(true).setRunning(true);
+        site.movedConsumers = new MovedConsumers();
         reconnect();
         commitPosition(IN_REPLACEMENT);
 

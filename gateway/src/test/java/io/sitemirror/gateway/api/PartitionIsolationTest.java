@@ -5,11 +5,16 @@ import static io.sitemirror.gateway.api.SimulatedSite.ORIGIN_PARTITION;
 import static io.sitemirror.gateway.testing.SimulatedLog.toPosition;
 import static io.sitemirror.testing.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.gateway.numbering.VirtualOffsets;
+import io.sitemirror.gateway.site.ClientPositions;
 import io.sitemirror.gateway.testing.SimulatedLog;
+import io.sitemirror.gateway.transport.CloseException;
 import io.sitemirror.worker.history.HistoryCodec;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
@@ -163,6 +168,25 @@ class PartitionIsolationTest extends GroupScenario {
                 () -> assertThat(fetchCommit(COPY_PARTITION).errorCode())
                         .as("error")
                         .isZero());
+    }
+
+    @Test
+    void connectionBeyondTheHeapForPartitionsIsClosedUntilAnotherHasEnded() throws Exception {
+        site.clientPositions = new ClientPositions(1 << 10);
+        reconnect();
+        FetchRequestData fetch = SampleRequests.createFetch(COPY_PARTITION, toPosition(100));
+        SimulatedSite.callSession(session, fetch, 12);
+        ClientSession first = session;
+        reconnect();
+        assertThatThrownBy(() -> SimulatedSite.callSession(session, fetch, 12))
+                .hasCauseInstanceOf(CloseException.class);
+
+        SimulatedSite.callSession(first, fetch, 12);
+        first.close();
+        reconnect();
+        FetchResponseData response = SimulatedSite.callSession(session, fetch, 12);
+        assertThat(response.responses().get(0).partitions().get(0).records().sizeInBytes())
+                .isPositive();
     }
 
     private void removeCopyLeader() {

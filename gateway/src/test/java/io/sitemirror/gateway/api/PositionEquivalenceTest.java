@@ -119,7 +119,7 @@ class PositionEquivalenceTest extends GroupScenario {
         site.copy.appendCopies(0, 100, 10);
         clampCheckpoint(0, 0, 5_000);
         long position = fetchPosition();
-        site.clientPositions = new ClientPositions();
+        site.clientPositions = new ClientPositions(1 << 20);
         reconnect();
         long end = listOffset(COPY_PARTITION, ListOffsetsRequest.LATEST_TIMESTAMP);
 

@@ -17,6 +17,7 @@ import io.sitemirror.gateway.numbering.VirtualNodes;
 import io.sitemirror.gateway.site.ClientPositions;
 import io.sitemirror.gateway.site.KnownProducers;
 import io.sitemirror.gateway.site.MemberRegistry;
+import io.sitemirror.gateway.site.MovedConsumers;
 import io.sitemirror.gateway.site.PartitionDirectory;
 import io.sitemirror.gateway.site.PendingResets;
 import io.sitemirror.gateway.site.SiteContext;
@@ -119,8 +120,9 @@ final class SimulatedSite implements BrokerChannel, Workers, LogAccess {
     final MemberRegistry members = new MemberRegistry(() -> this.memberTimeNanos);
     final List<PendingResets.Reset> storedResets = new ArrayList<>();
     PendingResets resets = createResets();
-    ClientPositions clientPositions = new ClientPositions();
+    ClientPositions clientPositions = new ClientPositions(1 << 20);
     final SimulatedProducerStates producerStates = new SimulatedProducerStates();
+    MovedConsumers movedConsumers = new MovedConsumers();
     KnownProducers producers = createProducers();
     final GroupStart.Builder group = GroupStart.newBuilder();
 
@@ -214,6 +216,7 @@ final class SimulatedSite implements BrokerChannel, Workers, LogAccess {
                 members,
                 resets,
                 clientPositions,
+                movedConsumers,
                 producers,
                 System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(ageMs));
         AdvertisedNodes nodes = new AdvertisedNodes(new VirtualNodes(new HostPort("gateway", 9_000), 10));

@@ -339,7 +339,8 @@ class SecureSiteIT {
                             }
                         },
                         System::currentTimeMillis),
-                new ClientPositions(),
+                new ClientPositions(1 << 20),
+                new MovedConsumers(),
                 new KnownProducers((brokerId, partition) -> new CompletableFuture<>()),
                 System.nanoTime());
         consumerPort = FreePorts.findRange(2 * LISTENER_PORT_COUNT);
