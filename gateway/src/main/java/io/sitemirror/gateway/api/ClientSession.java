@@ -23,7 +23,6 @@ import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
-import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslHandshakeRequestData;
@@ -37,7 +36,6 @@ public final class ClientSession implements RequestHandler {
     private final ClientSoftware software = new ClientSoftware();
     private final SessionContext context;
     private final MetadataHandler metadata;
-    private final TruncationSignals truncations;
     private final FetchHandler fetches;
     private final ListOffsetsHandler offsetLists;
     private final OffsetCommitHandler commits;
@@ -54,8 +52,7 @@ public final class ClientSession implements RequestHandler {
         metadata = new MetadataHandler(context);
         TopicAccess access = new TopicAccess(metadata);
         PolicyResets resets = new PolicyResets();
-        truncations = new TruncationSignals(context, software);
-        fetches = new FetchHandler(context, access, resets, truncations);
+        fetches = new FetchHandler(context, access, resets);
         offsetLists = new ListOffsetsHandler(context, access, resets);
         Handover handover = new Handover(context);
         commits = new OffsetCommitHandler(context, metadata, access, positions, handover);
@@ -73,7 +70,7 @@ public final class ClientSession implements RequestHandler {
             if (request.body() instanceof ApiVersionsRequestData client) {
                 software.recordClient(client);
             }
-            return SupportedApis.listVersions(context, request, truncations.isSupported());
+            return SupportedApis.listVersions(context, request);
         }
         if (authenticated || api == ApiKeys.SASL_HANDSHAKE || api == ApiKeys.SASL_AUTHENTICATE) {
             return dispatchRequest(request);
@@ -137,7 +134,6 @@ public final class ClientSession implements RequestHandler {
             case METADATA -> metadata.fetchMetadata(request, (MetadataRequestData) body);
             case FIND_COORDINATOR -> metadata.findCoordinator(request, (FindCoordinatorRequestData) body);
             case LIST_OFFSETS -> offsetLists.listOffsets(request, (ListOffsetsRequestData) body);
-            case OFFSET_FOR_LEADER_EPOCH -> truncations.validatePositions((OffsetForLeaderEpochRequestData) body);
             case OFFSET_COMMIT -> commits.commitOffsets(request, (OffsetCommitRequestData) body);
             case OFFSET_FETCH -> offsetFetches.fetchOffsets(request, (OffsetFetchRequestData) body);
             case JOIN_GROUP -> {

@@ -6,7 +6,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.sitemirror.gateway.log.FetchCursor;
 import io.sitemirror.gateway.log.FetchedPartition;
 import io.sitemirror.gateway.log.PartitionLog;
-import io.sitemirror.gateway.log.RecordBatches;
 import io.sitemirror.gateway.log.ResponseLimit;
 import io.sitemirror.gateway.log.UnmappedRecordException;
 import io.sitemirror.gateway.numbering.VirtualOffsets;
@@ -46,8 +45,7 @@ final class FetchHandler {
     private static final int LOOKUP_WAIT_MS = 50;
 
     /** A requested partition that exists at this broker. */
-    private record Read(
-            String topic, Progress progress, PartitionReader reader, FetchPartition request, FetchedPartition result)
+    private record Read(Progress progress, PartitionReader reader, FetchPartition request, FetchedPartition result)
             implements LocalFetchRequest.Partition {
         @Override
         public PartitionLog getLog() {
@@ -86,13 +84,11 @@ final class FetchHandler {
     private final SessionContext context;
     private final TopicAccess access;
     private final PolicyResets resets;
-    private final TruncationSignals truncations;
     private long fetchCount;
     private boolean closed;
 
-    FetchHandler(SessionContext context, TopicAccess access, PolicyResets resets, TruncationSignals truncations) {
+    FetchHandler(SessionContext context, TopicAccess access, PolicyResets resets) {
         this.resets = resets;
-        this.truncations = truncations;
         this.context = context;
         this.access = access;
     }
@@ -203,9 +199,8 @@ final class FetchHandler {
                             .prepareReset(clientId, new TopicPartition(topic, partition.partition()), rewindPosition)) {
                 resets.recordOutOfRange(key);
                 setError(result, Errors.OFFSET_OUT_OF_RANGE);
-            } else if (!truncations.continueSignal(topic, log, partition, result)
-                    && progress.reader.isAt(log, position)) {
-                reads.add(new Read(topic, progress, progress.reader, partition, result));
+            } else if (progress.reader.isAt(log, position)) {
+                reads.add(new Read(progress, progress.reader, partition, result));
             } else {
                 shortenWait();
             }
@@ -214,12 +209,20 @@ final class FetchHandler {
         private CompletableFuture<Reply> sendLocalRequest() {
             for (Read read : reads) {
                 FetchCursor cursor = read.reader().findCursor();
+                TopicPartition local = read.getLog().getPartition().topicPartition();
                 if (cursor != null) {
-                    resets.recordFetchInRange(read.getLog().getPartition().topicPartition());
+                    resets.recordFetchInRange(local);
                 }
                 boolean outOfRange = read.reader().isOutOfRange();
-                read.progress().run.setOutOfRange(outOfRange && answerOutOfRange(read));
-                if (cursor == null) {
+                read.progress().run.setOutOfRange(outOfRange);
+                if (outOfRange) {
+                    // Earlier fetches at the position do not show that it is from this log's history.
+                    resets.recordOutOfRange(local);
+                    context.site()
+                            .clientPositions()
+                            .recordOutOfRange(request.header().clientId(), local);
+                    setError(read.result(), Errors.OFFSET_OUT_OF_RANGE);
+                } else if (cursor == null) {
                     shortenWait();
                 } else if (read.progress().sentFetchNumber != number) {
                     read.progress().sentFetchNumber = number;
@@ -242,20 +245,6 @@ final class FetchHandler {
                             LocalFetchRequest.VERSION,
                             request.header().clientId())
                     .thenApply(this::convertResponse);
-        }
-
-        /** Returns whether the consumer is left to its reset policy. */
-        private boolean answerOutOfRange(Read read) {
-            TopicPartition local = read.getLog().getPartition().topicPartition();
-            // Earlier fetches at the position do not show that it is from this log's history.
-            context.site().clientPositions().recordOutOfRange(request.header().clientId(), local);
-            if (read.reader().isDeleted()
-                    && truncations.startSignal(read.topic(), read.getLog(), read.request(), read.result())) {
-                return false;
-            }
-            resets.recordOutOfRange(local);
-            setError(read.result(), Errors.OFFSET_OUT_OF_RANGE);
-            return true;
         }
 
         private Reply convertResponse(BrokerChannel.Response response) {
@@ -318,9 +307,6 @@ final class FetchHandler {
             } else if (cursor != null && log.isValid()) {
                 try {
                     cursor.rewritePartition(local, read.result(), limit);
-                    if (truncations.isSupported()) {
-                        RecordBatches.setLeaderEpochs(read.result().records, TruncationSignals.LEADER_EPOCH);
-                    }
                     read.reader().markDelivered();
                     read.progress().run.advanceTo(cursor.getPosition());
                 } catch (UnmappedRecordException e) {

@@ -157,17 +157,10 @@ final class OffsetFetchHandler {
                             StartResolver.Start start =
                                     requireNonNull(starts.get(log)).join();
                             CompletableFuture<Long> logStart = logStarts.get(log);
-                            boolean deleted = logStart != null && isDeleted(start, logStart.join());
-                            if (deleted && !software.readsFetchLeader() && !isReading(partition, log)) {
+                            if (logStart != null && isDeleted(start, logStart.join()) && !isReading(partition, log)) {
                                 recordDeletedStart(log, start);
                             }
-                            results.put(
-                                    partition,
-                                    acceptStart(partition, log, start)
-                                            .setCommittedLeaderEpoch(
-                                                    deleted && software.readsFetchLeader()
-                                                            ? TruncationSignals.LEADER_EPOCH
-                                                            : -1));
+                            results.put(partition, acceptStart(partition, log, start));
                         });
                         return completedFuture(
                                 createResponse(partitions, partition -> requireNonNull(results.get(partition)))
@@ -191,11 +184,11 @@ final class OffsetFetchHandler {
                                     log.getPartition().topicPartition());
         }
 
-        /** Of the other clients, only a member is certain to fetch or reset next. An observer of the group must get the log end. */
+        /** Only a member is certain to fetch or reset next, and Java always fetches. An observer of the group must get the log end. */
         private Map<PartitionLog, CompletableFuture<Long>> findLogStarts(
                 Collection<PartitionLog> logs, StartResolver.Commits commits) {
             Map<PartitionLog, CompletableFuture<Long>> logStarts = new HashMap<>();
-            boolean needed = software.readsFetchLeader() || handover.hasClassicMember(body.groupId());
+            boolean needed = handover.hasClassicMember(body.groupId()) && !software.isJava();
             for (PartitionLog log : needed ? logs : List.<PartitionLog>of()) {
                 if (requireNonNull(commits.partitions().get(log.getPartition().topicPartition()))
                                 .committedOffset()

@@ -31,7 +31,7 @@ final class PartitionReader {
         this.context = context;
         this.log = log;
         initialPosition = position;
-        maxLocalOffset = previous != null && previous.initialPosition == position && previous.log.hasEpochOf(log)
+        maxLocalOffset = previous != null && previous.initialPosition == position && previous.hasEpochOf(log)
                 ? previous.maxLocalOffset
                 : Long.MAX_VALUE;
         lookup = LookupFailures.findClientPosition(context, log, position).whenComplete((local, failure) -> {
@@ -71,16 +71,10 @@ final class PartitionReader {
 
     /** Returns whether the records at the position were deleted, or those before it were replaced. */
     boolean isOutOfRange() {
-        return isLocated() && (isDeleted() || passesReplacedRecords());
-    }
-
-    boolean isDeleted() {
-        return isLocated() && lookup.join().kind() == LocalPosition.Kind.DELETED;
-    }
-
-    /** Returns whether the lookup has a result that no cursor has taken. */
-    private boolean isLocated() {
-        return cursor == null && lookup.isDone() && !lookup.isCompletedExceptionally();
+        return cursor == null
+                && lookup.isDone()
+                && !lookup.isCompletedExceptionally()
+                && (lookup.join().kind() == LocalPosition.Kind.DELETED || passesReplacedRecords());
     }
 
     /** Returns null until the lookup has found a position in or beyond the log, and after a failure. */
@@ -109,5 +103,9 @@ final class PartitionReader {
     /** An origin only grows within a leader epoch, so one that was behind the position was restored, and has written it again. */
     private boolean passesReplacedRecords() {
         return lookup.join().offset() > maxLocalOffset;
+    }
+
+    private boolean hasEpochOf(PartitionLog other) {
+        return log.getPartition().equals(other.getPartition()) && log.getLeaderEpoch() == other.getLeaderEpoch();
     }
 }

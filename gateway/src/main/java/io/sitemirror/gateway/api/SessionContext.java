@@ -2,7 +2,6 @@ package io.sitemirror.gateway.api;
 
 import io.sitemirror.gateway.monitoring.Monitor;
 import io.sitemirror.gateway.numbering.Namespace;
-import io.sitemirror.gateway.numbering.VirtualNodes;
 import io.sitemirror.gateway.site.Partitions;
 import io.sitemirror.gateway.site.SiteContext;
 import io.sitemirror.gateway.transport.BrokerChannel;
@@ -36,12 +35,6 @@ public record SessionContext(
 
     Partitions getPartitions() {
         return site.partitions();
-    }
-
-    /** Returns the ID under which clients know {@link #brokerId}. */
-    int getAdvertisedId() {
-        VirtualNodes numbering = nodes.getNumbering();
-        return numbering.getAdvertisedId(numbering.toNodeId(getNamespace().getLocalSlot(), brokerId));
     }
 
     /** Sends {@code body} to the broker with the version and client ID of {@code request}. */

@@ -48,7 +48,6 @@ final class SupportedApis {
             Map.entry(ApiKeys.FETCH, 12),
             Map.entry(ApiKeys.LIST_OFFSETS, 7),
             Map.entry(ApiKeys.METADATA, 12),
-            Map.entry(ApiKeys.OFFSET_FOR_LEADER_EPOCH, 4),
             Map.entry(ApiKeys.OFFSET_COMMIT, 9),
             Map.entry(ApiKeys.OFFSET_FETCH, 7),
             Map.entry(ApiKeys.FIND_COORDINATOR, 3),
@@ -88,10 +87,8 @@ final class SupportedApis {
     /**
      * Answers ApiVersions. Both roles list all APIs, because librdkafka derives the record format from both Produce and
      * Fetch. Version 5 is not forwarded: the broker would compare the virtual cluster ID with its own.
-     *
-     * @param validatesPositions whether to list OffsetForLeaderEpoch, which serves only {@link TruncationSignals}
      */
-    static CompletableFuture<Reply> listVersions(SessionContext context, Request request, boolean validatesPositions) {
+    static CompletableFuture<Reply> listVersions(SessionContext context, Request request) {
         if (!(request.body() instanceof ApiVersionsRequestData body)) {
             ApiVersionsResponseData response =
                     new ApiVersionsResponseData().setErrorCode(Errors.UNSUPPORTED_VERSION.code());
@@ -111,7 +108,6 @@ final class SupportedApis {
                     local.apiKeys().stream()
                             .filter(api -> ApiKeys.hasId(api.apiKey())
                                     && MAX_VERSIONS.containsKey(ApiKeys.forId(api.apiKey())))
-                            .filter(api -> validatesPositions || api.apiKey() != ApiKeys.OFFSET_FOR_LEADER_EPOCH.id)
                             .forEach(api -> response.apiKeys().add(limitVersions(api)));
                     EXPLAINED_APIS.forEach(api -> response.apiKeys().add(ApiVersionsResponse.toApiVersion(api)));
                     return request.createReply(response);

@@ -20,8 +20,6 @@ final class VirtualFetchResponse extends OutputMessage {
     private static final short READ_REPLICA_VERSION = 11;
     private static final short FLEXIBLE_VERSION = 12;
 
-    private static final int CURRENT_LEADER_TAG = 1;
-
     private static final int FIXED_BYTES = 16;
     private static final int TOPIC_BYTES = 64;
     private static final int PARTITION_BYTES = 42;
@@ -101,13 +99,6 @@ final class VirtualFetchResponse extends OutputMessage {
         writeLength(output, version, result.records.limit());
         if (result.records.limit() > 0) {
             output.writeByteBuffer(result.records);
-        }
-        if (version >= FLEXIBLE_VERSION && result.leaderId >= 0) {
-            output.writeUnsignedVarint(1); // Tagged fields
-            output.writeUnsignedVarint(CURRENT_LEADER_TAG);
-            output.writeUnsignedVarint(2 * Integer.BYTES + 1);
-            output.writeInt(result.leaderId);
-            output.writeInt(result.leaderEpoch);
         }
         endStruct(output, version);
     }

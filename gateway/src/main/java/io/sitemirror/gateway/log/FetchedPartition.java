@@ -15,11 +15,6 @@ public final class FetchedPartition {
     public long logStartOffset = -1;
     public @Nullable List<AbortedTransaction> abortedTransactions = List.of();
 
-    /** The advertised leader that an error names, or -1. */
-    public int leaderId = -1;
-
-    public int leaderEpoch = -1;
-
     /** The batches, from index 0 to the limit. */
     public ByteBuffer records = NO_RECORDS;
 }

@@ -58,11 +58,6 @@ public final class PartitionLog {
         return leaderEpoch;
     }
 
-    /** Returns whether {@code other} is this partition in the same leader epoch. */
-    public boolean hasEpochOf(PartitionLog other) {
-        return partition.equals(other.partition) && leaderEpoch == other.leaderEpoch;
-    }
-
     public Provenance getProvenance() {
         return provenance;
     }

@@ -2,9 +2,6 @@ package io.sitemirror.gateway.log;
 
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
-import org.apache.kafka.common.record.TimestampType;
-import org.apache.kafka.common.record.internal.DefaultRecordBatch;
-import org.apache.kafka.common.record.internal.RecordBatch;
 import org.jspecify.annotations.Nullable;
 
 /** The layout of record batches with magic 2, for buffers that hold one batch from index 0. */
@@ -45,32 +42,6 @@ public final class RecordBatches {
 
     public static int getLeaderEpoch(ByteBuffer batch) {
         return batch.getInt(LEADER_EPOCH_INDEX);
-    }
-
-    /** Sets the leader epoch of each batch in {@code records}. It is outside the checksums. */
-    public static void setLeaderEpochs(ByteBuffer records, int leaderEpoch) {
-        for (int index = 0; index < records.limit(); index += PREFIX_BYTES + records.getInt(index + LENGTH_INDEX)) {
-            records.putInt(index + LEADER_EPOCH_INDEX, leaderEpoch);
-        }
-    }
-
-    /** Returns a batch without records, as compaction leaves one, which advances a consumer past {@code offset}. */
-    public static ByteBuffer createEmptyBatch(long offset, int leaderEpoch) {
-        ByteBuffer batch = ByteBuffer.allocate(HEADER_BYTES);
-        DefaultRecordBatch.writeEmptyHeader(
-                batch,
-                RecordBatch.CURRENT_MAGIC_VALUE,
-                RecordBatch.NO_PRODUCER_ID,
-                RecordBatch.NO_PRODUCER_EPOCH,
-                RecordBatch.NO_SEQUENCE,
-                offset,
-                offset,
-                leaderEpoch,
-                TimestampType.CREATE_TIME,
-                RecordBatch.NO_TIMESTAMP,
-                /* isTransactional= */ false,
-                /* isControlRecord= */ false);
-        return batch.flip();
     }
 
     public static long getProducerId(ByteBuffer batch) {

@@ -69,12 +69,7 @@ class ClientSessionTest {
 
     @Test
     void answersEveryAdvertisedVersionInBothRoles() throws Exception {
-        ApiVersionsResponseData versions = callSession(
-                session,
-                new ApiVersionsRequestData()
-                        .setClientSoftwareName("apache-kafka-java")
-                        .setClientSoftwareVersion("4.4.0"),
-                3);
+        ApiVersionsResponseData versions = callSession(session, new ApiVersionsRequestData(), 3);
         assertThat(versions.apiKeys())
                 .filteredOn(api -> !SupportedApis.EXPLAINED_APIS.contains(ApiKeys.forId(api.apiKey())))
                 .hasSameSizeAs(SampleRequests.listRequests());

@@ -142,7 +142,6 @@ class DeletedPositionTest extends GroupScenario {
                 .isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
     }
 
-    /** {@link TruncationSignalsTest} has the clients for which this holds. */
     @Test
     void endOffsetsAfterAnOutOfRangeErrorIsTheLogEnd() throws Exception {
         fetchRecords(session, DELETED);

@@ -29,7 +29,6 @@ import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitReque
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopic;
-import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
@@ -127,7 +126,6 @@ final class SampleRequests {
                 new SyncGroupRequestData()
                         .setAssignments(List.of(new SyncGroupRequestAssignment()
                                 .setAssignment(encodeAssignment(new TopicPartition("orders", 1))))),
-                new OffsetForLeaderEpochRequestData(),
                 new SaslHandshakeRequestData(),
                 new ApiVersionsRequestData(),
                 new InitProducerIdRequestData().setTransactionalId(null),

@@ -91,11 +91,6 @@ final class ScriptedConsumer implements AutoCloseable {
                         }
                     } catch (OffsetOutOfRangeException e) {
                         e.partitions().forEach(partition -> addEvent(events, partition.partition(), "out of range"));
-                        consumer.endOffsets(e.partitions())
-                                .forEach((partition, end) -> addEvent(
-                                        events,
-                                        partition.partition(),
-                                        "same end: " + end.equals(endOffsets.get(partition))));
                         consumer.seekToBeginning(e.partitions());
                     }
                     return endOffsets.entrySet().stream()
