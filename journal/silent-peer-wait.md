@@ -25,10 +25,12 @@ Seeds 0 to 1,499 of `SurvivorSimulation.runUnansweredGaps`, in which each of two
 |---|---|---|
 | Without the wait | 1,021 | 339, 424, 889, all without a report |
 | With it | 490 | 339 without a report; 743 and 913 with one |
+| With it and [the comparison of earlier IDs](bugs/passed-gap-is-not-appended.md) | 491 | 913, with a report |
 
 ## Cost
 
 The partition is not copied while it waits, so its lag is the peer's outage, up to the limit. If the origin is then lost too, the site lacks all records since the gap instead of those in it.
+A divergence is not stored during the wait. Without history IDs, a takeover can find that the origin has meanwhile compacted the evidence away (seed 808966 below).
 The wait asks the origin once in 5 s per partition. No format changes. It was not measured at scale.
 
 ## What still passes
@@ -38,3 +40,21 @@ The wait asks the origin once in 5 s per partition. No format changes. It was no
 | The origin lost records after the copy's end, within one leader epoch | It looks like any election. |
 | The copy has no record yet | Nothing bounds the age of the origin's records. |
 | Deleted offsets | The origin's retention is already removing records. |
+
+## New seeds
+
+No seed skipped a record that its origin still had, or repeated one beyond what the oracle allows.
+
+| Simulation | Code | Seeds | Failed | P8 missed without history IDs, counted apart |
+|---|---|---|---|---|
+| `runEpisodes` | `8fa02ead` | 800,000 to 819,999 | 8 | 14 |
+| `runUncleanElections` | The same, with the rule for [reused IDs](bugs/reused-history-id.md) | 700,000 to 701,099 | 1 | 7 |
+
+| Seeds | Failure | Cause |
+|---|---|---|
+| 804565, 808966 | **A miss without a report** | The topic is compacted, and its origin assigns no history IDs. In 804565 a copy followed its peer past a lost tail, and no audit runs while the origin is dark. In 808966 a copy lost its divergence during the wait. |
+| 800674, 819551 | A reported miss | [Fixed since](bugs/empty-copies-await-each-other.md) |
+| 800258, 801184, 801238, and 913 of `runUnansweredGaps` | A reported miss | A backup has a leader epoch's first records without its ID, so the same records have two IDs. The peer then does not offer its tail in time. In 913 it took the tail for a continuation of the target's position, and chose a later segment as the anchor. |
+| 809032, 701098 | A reported wait for a peer that only the origin reaches, and that has no record which the origin lacks | Not traced further |
+
+Seeds 700316, 700593 and 700666 of `runUncleanElections` missed records without a report before the wait, and no longer do. All three have no history IDs, and the wait only changes their histories.

@@ -9,6 +9,7 @@ import io.sitemirror.worker.feed.CopyStart;
 import io.sitemirror.worker.feed.CopySubscription;
 import io.sitemirror.worker.feed.OriginState;
 import io.sitemirror.worker.feed.RecordFingerprint;
+import io.sitemirror.worker.history.HistoryEntry;
 import io.sitemirror.worker.history.OriginHistory;
 import io.sitemirror.worker.kafka.fetch.LogBatch;
 import io.sitemirror.worker.kafka.fetch.LogChunk;
@@ -276,6 +277,9 @@ final class CopyReader implements LogCursor, LogListener {
         }
         OriginHistory targetHistory = request.target().history();
         boolean replaced = isHeadLost(current.history(), targetHistory);
+        if (!replaced && startsInFormerTopic(current.history(), queuedEnd)) {
+            return false;
+        }
         if (replaced != isHeadLost(targetHistory, current.history())) {
             return replaced || (request.origin().start() != null && mayBeLost(queuedEnd));
         }
@@ -285,6 +289,18 @@ final class CopyReader implements LogCursor, LogListener {
             return targetServed;
         }
         return mayBeLost(queuedEnd);
+    }
+
+    /** Returns whether the target waits at the start of a topic that the queued one has replaced. It passes none of the queue there. */
+    private boolean startsInFormerTopic(OriginHistory history, OriginPosition queuedEnd) {
+        OriginPosition start = request.origin().start();
+        HistoryEntry head = history.getHead();
+        return start != null
+                && head != null
+                && head.topicId().equals(queuedEnd.topicId())
+                && !head.topicId().equals(start.topicId())
+                && history.lostEntries().stream()
+                        .anyMatch(entry -> entry.topicId().equals(start.topicId()));
     }
 
     private static boolean isHeadLost(OriginHistory history, OriginHistory laterHistory) {

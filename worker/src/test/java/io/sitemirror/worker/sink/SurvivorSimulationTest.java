@@ -39,6 +39,15 @@ class SurvivorSimulationTest {
         }
     }
 
+    /** Two empty copies have queued records of a topic and of its successor, and ask each other. */
+    @ParameterizedTest
+    @ValueSource(longs = {800_674, 819_551})
+    void emptyCopiesDoNotAwaitEachOtherAfterARecreation(long seed) {
+        try (SurvivorSimulation simulation = new SurvivorSimulation(new Random(new Random(seed).nextLong()))) {
+            assertThatCode(simulation::runEpisodes).doesNotThrowAnyException();
+        }
+    }
+
     /** In this seed, a passed lost tail returns to the origin. */
     @Test
     void copyRepeatsNoRecordThatTheOriginHasAgain() {
