@@ -19,3 +19,11 @@ A group of a deleted topic now waits for a shorter copy instead of being refused
 
 **Tests.** In `FailoverEvidenceTest`, `waitsWhileAPeerFillsTheCopyOfATopicThatItsOriginNoLongerServes` and `waitsForTheCreationOfALostOriginsCopy` failed before.
 Three tests of shorter copies relied on simulated sites that never fill them. They keep their assertions, and now pause the topic.
+
+## The wait did not end after an aborted transaction
+
+**Found by** an independent model's test of that fix on real brokers. A partition ended in an aborted transaction that only one survivor had passed. Both copies had the same records, but the gate answered 503 without end.
+
+**Cause.** A copy's end also advances over markers and aborted records, and a peer sends nothing if it has no later record.
+
+**Fix.** A site reports the position after its last record. **Test.** `DeletedTopicMoveTest` failed before.

@@ -1,12 +1,18 @@
 package io.sitemirror.worker.offsetsync;
 
 import io.sitemirror.client.OriginHeader;
+import io.sitemirror.client.OriginPosition;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What a copy's offset syncs show about which of its records were copied. */
 public interface MappedRecords {
     /** Returns the copy offset below which a sink has read or appended every entry. */
     long getCopyEndOffset();
+
+    /** Returns the position after the last copied record, or null if the copy has none since its last divergence or recreation. */
+    @Nullable
+    OriginPosition getPositionAfterLastRecord();
 
     /** Returns true if {@code producerId} is known to have written copied records. */
     boolean hasSinkProducer(long producerId);

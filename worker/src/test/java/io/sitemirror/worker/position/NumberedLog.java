@@ -54,9 +54,13 @@ final class NumberedLog {
                 .mapToObj(this::createRecord)
                 .toList());
         if (random.nextInt(6) == 0) {
-            log.appendTransactionalRecords(PRODUCER, List.of(createRecord(ABORTED_INDEX)));
-            log.appendMarker(PRODUCER, false);
+            appendAbortedTransaction();
         }
+    }
+
+    void appendAbortedTransaction() {
+        log.appendTransactionalRecords(PRODUCER, List.of(createRecord(ABORTED_INDEX)));
+        log.appendMarker(PRODUCER, false);
     }
 
     /** Appends {@code count} records to an origin, each in its own batch. */

@@ -275,8 +275,8 @@ public record OffsetMap(
     }
 
     /** Returns the position after the last record, or null if the last segment has no record. */
-    @Nullable
-    OriginPosition getPositionAfterLastRecord() {
+    @Override
+    public @Nullable OriginPosition getPositionAfterLastRecord() {
         OffsetRange last = getLastRange();
         if (last == null || segments.isEmpty() || findSegmentIndex(last.copyOffset()) != segments.size() - 1) {
             return null;

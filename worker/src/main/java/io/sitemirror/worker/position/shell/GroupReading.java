@@ -296,7 +296,7 @@ final class GroupReading {
                         () -> summary.setLookupPending(true));
     }
 
-    /** Adds the end of a copy that its origin no longer serves, if it has records and {@code target} copies them from here. */
+    /** Adds the last record of a copy that its origin no longer serves, if it has records and {@code target} copies them from here. */
     void addServedCopyEnd(TopicPartition partition, String target, String targetName) {
         RemoteTopic copy = catalog.remoteTopics().get(partition.topic());
         MirrorConfig config = scope.config();
@@ -305,11 +305,10 @@ final class GroupReading {
                 && TopicNames.isServedTo(config, target, copy.origin())
                 && !config.topics().getRule(copy.origin().name()).paused()
                 && hasUnreadRecords(partition, findTopicStart(partition.topic()))) {
-            logs.convertCopyEnd(partition)
-                    .ifPresent(end ->
-                            summary.addServedCopyEnds(createCopyEnd(partition, targetName, end.position()).toBuilder()
-                                    .setOriginLost(config.lostSites()
-                                            .contains(copy.origin().site()))));
+            logs.findLastRecordEnd(partition)
+                    .ifPresent(end -> summary.addServedCopyEnds(createCopyEnd(partition, targetName, end).toBuilder()
+                            .setOriginLost(
+                                    config.lostSites().contains(copy.origin().site()))));
         }
     }
 

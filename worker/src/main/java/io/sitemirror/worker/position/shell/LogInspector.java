@@ -2,12 +2,15 @@ package io.sitemirror.worker.position.shell;
 
 import io.sitemirror.client.OriginPosition;
 import io.sitemirror.worker.offsetsync.ConvertedCommit;
+import io.sitemirror.worker.offsetsync.MappedRecords;
 import io.sitemirror.worker.offsetsync.OffsetTranslator;
 import io.sitemirror.worker.offsetsync.OriginGap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 
 /** Describes what follows a position in a local log. An empty result waits for an offset lookup. */
 record LogInspector(MirrorScope scope, OffsetTranslator offsets) {
@@ -71,6 +74,18 @@ record LogInspector(MirrorScope scope, OffsetTranslator offsets) {
         return Optional.ofNullable(scope.topics().get(partition.topic()))
                 .flatMap(topic -> convertPosition(
                         partition, new OriginPosition(topic.originId(), Integer.MAX_VALUE, Long.MAX_VALUE / 2)));
+    }
+
+    /** Unlike {@link #convertCopyEnd}, omits trailing markers and aborted records, which no peer sends. Without a record, the offset is 0. */
+    Optional<OriginPosition> findLastRecordEnd(TopicPartition partition) {
+        Uuid localId = scope.findLocalTopicId(partition);
+        MappedRecords map = localId == null ? null : offsets.findStoredMap(new TopicIdPartition(localId, partition));
+        return convertCopyEnd(partition)
+                .map(end -> map == null
+                        ? end.position()
+                        : Objects.requireNonNullElse(
+                                map.getPositionAfterLastRecord(),
+                                end.withOffset(0).position()));
     }
 
     private Optional<ConvertedCommit> convertPosition(TopicPartition partition, OriginPosition position) {
