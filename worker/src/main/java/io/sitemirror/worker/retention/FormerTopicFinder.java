@@ -50,11 +50,14 @@ final class FormerTopicFinder {
         Map<TopicPartition, Long> formerEnds = new HashMap<>();
         Map<TopicPartition, OffsetSpec> formerPartitions = new HashMap<>();
         for (CopyPartition partition : CopyPartition.listPartitions(copy)) {
-            if (partition.index() >= copy.origin().partitionCount()) {
+            OffsetMap map = offsetMaps.apply(partition.getId());
+            boolean surplus = partition.index() >= copy.origin().partitionCount();
+            if (surplus && (map.segments().isEmpty() || copy.adoptedPrefixes().containsKey(partition.index()))) {
                 formerPartitions.put(partition.getTopicPartition(), OffsetSpec.latest());
                 continue;
             }
-            long formerEnd = findFormerEnd(partition, offsetMaps.apply(partition.getId()));
+            // Only fence markers follow the last record of a partition that the current topic lacks.
+            long formerEnd = surplus ? map.getRecordsEndOffset() : findFormerEnd(partition, map);
             if (formerEnd < 0) {
                 return true;
             }

@@ -368,6 +368,17 @@ class CopyTrimmerIT {
     }
 
     @Test
+    void entriesAfterTheLastRecordOfASurplusPartitionAreNoFormerRecords() {
+        harbor.copyRecords(0, 10);
+        harbor.republishRecords(0, 1);
+        assertThat(harbor.mayRetainRecordsInSurplusPartition()).isTrue();
+
+        harbor.deleteRecordsBefore(10);
+
+        assertThat(harbor.mayRetainRecordsInSurplusPartition()).isFalse();
+    }
+
+    @Test
     void emptyFormerTopicLeavesNoRecords() {
         harbor.recreateOrigin();
         harbor.copyRecords(0, 10);

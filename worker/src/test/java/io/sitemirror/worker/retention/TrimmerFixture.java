@@ -140,6 +140,15 @@ final class TrimmerFixture implements AutoCloseable, RetentionContext.Sites {
         return FormerTopicFinder.mayRetainFormerRecords(createCopy(), id -> map, context.admin());
     }
 
+    /** The origin has no partition, so the copy's only one is a former topic's. */
+    boolean mayRetainRecordsInSurplusPartition() {
+        RemoteTopic copy = createCopy();
+        OriginTopic origin =
+                new OriginTopic(copy.origin().site(), copy.origin().name(), Uuid.randomUuid(), 0, Map.of());
+        return FormerTopicFinder.mayRetainFormerRecords(
+                new RemoteTopic(origin, copy.name(), topicId, 1, 0, true), id -> map, context.admin());
+    }
+
     void deleteRecordsBefore(long offset) {
         getResult(admin.deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(offset)))
                 .all());
