@@ -14,8 +14,12 @@ A copy passed a lost tail or a former topic while the only holder of those recor
 | The same without a limit | Rejected. The origin's retention would turn a possible loss into a certain one. |
 
 A loss is certain after a recreation, if the origin reports that it lacks the copy's position, or if its history has a lost leader epoch that starts in the gap.
-The limit is half of `retention.ms` and `delete.retention.ms`, and a day. It counts from when the copy was last current, or from its last record's timestamp, so a takeover does not extend it.
+One owner waits for 15 minutes, which covers a restart of the peer's site. The records after the gap must also be younger than half of `retention.ms` and `delete.retention.ms`, and than a day. That age counts from when the copy was last current, or from its last record's timestamp, so a takeover does not extend it.
 An origin with `retention.bytes` gets no wait, because no time is known for which it retains a record. At the limit, the copy passes the gap and reports it as before.
+
+**Wrong guesses.** The first version had only the limit of a day. The peer keeps the passed records, whereas a wait withholds all later ones from this site's consumers, so that was the worse trade.
+It also took a peer's confirmation of a deleted topic's end as its only evidence, which was in memory. An independent model's test stopped a complete copy with one dark site, one restart and a recreation.
+No owner can be current in a deleted topic, so a copy that has seen the deletion before the recreation no longer waits.
 
 ## Numbers
 
@@ -26,6 +30,8 @@ Seeds 0 to 1,499 of `SurvivorSimulation.runUnansweredGaps`, in which each of two
 | Without the wait | 1,021 | 339, 424, 889, all without a report |
 | With it | 490 | 339 without a report; 743 and 913 with one |
 | With it and [the comparison of earlier IDs](bugs/passed-gap-is-not-appended.md) | 491 | 913, with a report |
+
+On real processes, a copy with 20 of 50 former records waited at the recreation until its peer had restarted, and then had all 60 in order. Another topic was copied meanwhile.
 
 ## Cost
 
@@ -38,6 +44,7 @@ The wait asks the origin once in 5 s per partition. No format changes. It was no
 | Gap | Why |
 |---|---|
 | The origin lost records after the copy's end, within one leader epoch | It looks like any election. |
+| The copy has seen its topic's deletion | Nothing shows whether it was complete. |
 | The copy has no record yet | Nothing bounds the age of the origin's records. |
 | Deleted offsets | The origin's retention is already removing records. |
 

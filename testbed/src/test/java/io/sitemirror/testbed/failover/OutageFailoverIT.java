@@ -110,9 +110,9 @@ class OutageFailoverIT extends NorthTopicFixture {
         waitUntil(() -> assertThat(JavaPrograms.runCommand(testbed, "status", "--site", HARBOR)
                         .get("peers"))
                 .allMatch(peer -> peer.get("connection_count").asInt() == 0));
-        topic.createAtOrigin(Map.of());
+        topic.createAtOrigin(Map.of("retention.bytes", "1000000000000"));
         topic.produceRecords(100);
-        // Harbor would wait for the former topic while North reaches East.
+        // Harbor would wait for the former topic while North reaches East, or if the origin had no size limit.
         testbed.cutSite(EAST);
         testbed.healSite(NORTH);
         assertThat(topic.awaitLog(HARBOR, 299)).hasSize(200);

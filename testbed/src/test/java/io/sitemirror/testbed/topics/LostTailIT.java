@@ -61,6 +61,8 @@ class LostTailIT extends ThreeSiteTestBase {
     @Test
     void copiesEveryRecordOnceThroughTwoUncleanElections() throws Exception {
         List<String> topics = mirrorInBothDirections("unclean");
+        // A copy waits for no unreachable peer if its origin has a size limit.
+        north.setConfig("unclean", "retention.bytes", "1000000000000");
         east.assertValues("north.unclean", 0, "0", "1");
         assignReplicas(topics, List.of(1, 2));
         testbed.killWorker(EAST, 0);

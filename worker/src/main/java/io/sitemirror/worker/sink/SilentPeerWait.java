@@ -5,9 +5,9 @@ import io.sitemirror.worker.feed.OriginState;
 import io.sitemirror.worker.offsetsync.map.OffsetMap;
 import io.sitemirror.worker.sink.RecordQueue.Gap;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether a partition waits at a gap for a peer that no site reaches. Passed records cannot be inserted later, but
@@ -15,39 +15,54 @@ import java.util.concurrent.TimeUnit;
  *
  * <ul>
  *   <li>The origin has certainly lost records at the gap, by a recreation or a lost tail. An election alone is no evidence.
- *   <li>The copy has not been current since the peer disconnected, and the peer has not confirmed its end.
- *   <li>The origin retains the records after the gap for at least twice as long as the wait has lasted.
+ *   <li>The copy has not been current since the peer disconnected. No owner can know that of a deleted topic, so a copy that has
+ *       seen the deletion before the recreation does not wait.
+ *   <li>The wait has lasted less than {@link #MAX_WAIT}, and the records after the gap have half of their retention left.
  * </ul>
  */
 final class SilentPeerWait {
-    private static final Duration MAX_DURATION = Duration.ofDays(1);
+    /** Covers a restart of the peer's site. The peer keeps the passed records, whereas a wait withholds all later ones here. */
+    private static final Duration MAX_WAIT = Duration.ofMinutes(15);
+
+    /** Each owner starts its wait anew, so this bounds their sum. */
+    private static final Duration MAX_GAP_AGE = Duration.ofDays(1);
 
     private final SinkContext context;
     private final RecordQueue queue;
-
-    /** By peer, the position in a deleted topic after which it had no record. */
-    private Map<String, OriginPosition> confirmedEnds = Map.of();
+    private @Nullable Uuid endedTopicId;
+    private @Nullable OriginPosition waitPosition;
+    private long waitStartNanos;
 
     SilentPeerWait(SinkContext context, RecordQueue queue) {
         this.context = context;
         this.queue = queue;
     }
 
-    void addConfirmedEnd(String peer, OriginPosition end) {
-        Map<String, OriginPosition> extended = new HashMap<>(confirmedEnds);
-        extended.put(peer, end);
-        confirmedEnds = Map.copyOf(extended);
+    void applySettings(CopySettings settings) {
+        Uuid topicId = settings.topic().origin().topicId();
+        if (!settings.topic().exported()) {
+            endedTopicId = topicId;
+        } else if (topicId.equals(endedTopicId)) {
+            endedTopicId = null;
+        }
     }
 
     boolean isRequired(Gap gap, String peer, CopySettings settings, OffsetMap map) {
         OriginPosition position = gap.position();
         boolean currentSinceDisconnection = queue.hasCaughtUp()
                 && queue.getCaughtUpNanos() - context.peers().getConnectionChangeNanos(peer) > 0;
-        return position != null
-                && provesLoss(gap, position, settings)
-                && !currentSinceDisconnection
-                && !position.equals(confirmedEnds.get(peer))
-                && estimateGapAgeMs(map) < getMaxDurationMs(settings);
+        if (position == null
+                || !provesLoss(gap, position, settings)
+                || currentSinceDisconnection
+                || position.topicId().equals(endedTopicId)) {
+            return false;
+        }
+        long nowNanos = context.scheduler().getNanoTime();
+        if (!position.equals(waitPosition)) {
+            waitPosition = position;
+            waitStartNanos = nowNanos;
+        }
+        return nowNanos - waitStartNanos < MAX_WAIT.toNanos() && estimateGapAgeMs(map) < getMaxGapAgeMs(settings);
     }
 
     private boolean provesLoss(Gap gap, OriginPosition position, CopySettings settings) {
@@ -79,10 +94,10 @@ final class SilentPeerWait {
     }
 
     /** A size limit can delete records at any time. */
-    private static long getMaxDurationMs(CopySettings settings) {
+    private static long getMaxGapAgeMs(CopySettings settings) {
         return settings.retentionBytes() == Long.MAX_VALUE
                 ? Math.min(
-                        MAX_DURATION.toMillis(), Math.min(settings.retentionMs(), settings.tombstoneRetentionMs()) / 2)
+                        MAX_GAP_AGE.toMillis(), Math.min(settings.retentionMs(), settings.tombstoneRetentionMs()) / 2)
                 : 0;
     }
 }

@@ -160,6 +160,7 @@ final class UpstreamSelector implements PeerSearch.Listener {
         currentPeriods = new CurrentPeriods(context.peers(), queue.getOrigin());
         answers = new PeerAnswers(context.peers(), queue.getOrigin());
         silentPeerWait = new SilentPeerWait(context, queue);
+        silentPeerWait.applySettings(settings.get());
         nextRelayNanos = context.scheduler().getNanoTime();
         nextSearchNanos = nextRelayNanos;
         searchNanos = nextRelayNanos;
@@ -196,6 +197,7 @@ final class UpstreamSelector implements PeerSearch.Listener {
 
     /** A peer serves further records once the origin cannot. */
     void onExportEnded() {
+        silentPeerWait.applySettings(settings.get());
         answers.clear();
         retryImmediately();
         if (following) {
@@ -236,6 +238,7 @@ final class UpstreamSelector implements PeerSearch.Listener {
     void runMaintenance(long nowNanos) {
         returnToConnectedOrigin();
         silentPeer = heldGap == null ? null : silentPeer;
+        silentPeerWait.applySettings(settings.get());
         currentPeriods.addSample(queue, nowNanos);
         boolean finishesTopic =
                 !settings.get().topic().exported() && !following && (search != null || queue.isSubscribedToPeer());
@@ -458,11 +461,6 @@ final class UpstreamSelector implements PeerSearch.Listener {
         skipsAwaitedPeer |= unreachable && answers.isAwaited(query.peer());
         if (!unreachable) {
             addAnswer(query);
-        }
-        if (end == CopyListener.End.COMPLETE
-                && query.request().acceptsGap()
-                && query.request().origin().verdict() == Verdict.GONE) {
-            silentPeerWait.addConfirmedEnd(query.peer(), query.request().position());
         }
         if (query.request().origin().verdict() == Verdict.GONE && !endAudited) {
             endAudited = true;

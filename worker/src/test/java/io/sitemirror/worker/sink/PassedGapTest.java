@@ -119,7 +119,7 @@ class PassedGapTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"retention", "flow"})
+    @ValueSource(strings = {"retention", "flow", "timeout"})
     void waitForAnUnreachablePeerEndsWithAnIncidentOrADecision(String end) {
         loseRecords(Loss.PARTLY_COPIED_TOPIC, 2);
         sites.harbor.setOriginConfig("retention.ms", end.equals("retention") ? "240000" : "-1");
@@ -131,6 +131,10 @@ class PassedGapTest {
 
         if (end.equals("flow")) {
             sites.harbor.config.set(TestConfigs.createThreeSites("flows: [{from: north, to: harbor}]"));
+        } else if (end.equals("timeout")) {
+            sites.advanceMillis(14 * 60_000);
+            assertThat(partition.getCopiedNumbers(sites.harbor)).hasSize(3);
+            sites.advanceMillis(30_000);
         }
         sites.advanceMillis(30_000);
 
@@ -161,14 +165,18 @@ class PassedGapTest {
         assertThat(partition.getCopiedNumbers(sites.harbor)).hasSize(10);
     }
 
-    @Test
-    void copyDoesNotWaitForAPeerThatHasConfirmedTheEndOfADeletedTopic() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void copyThatHasSeenTheDeletionDoesNotWaitAtTheRecreation(boolean restartsWorkers) {
         appendRecords(3);
         sites.advanceMillis(5_000);
         sites.deleteOriginTopic();
         List.of(sites.east, sites.harbor).forEach(Site::receiveTopicList);
         sites.advanceMillis(30_000);
         sites.isolate(sites.east);
+        if (restartsWorkers) {
+            sites.harbor.restartWorkers();
+        }
         sites.advanceMillis(30_000);
         recreateOrigin();
         appendRecords(2);
