@@ -204,6 +204,7 @@ final class ProduceQueue {
         private long size;
 
         private long sentNanos;
+        private boolean confirmationAnswered;
 
         Request(int connectionIndex, RequestPlanner<Append>.Plan plan, long maxSize) {
             this.plan = plan;
@@ -293,6 +294,7 @@ final class ProduceQueue {
         }
 
         private void onEpochEnds(EpochConfirmation confirmation, Map<TopicPartition, EpochEndOffset> ends) {
+            confirmationAnswered = true;
             if (brokers.isDisconnected(brokerId, connectionIndex)) {
                 rejectAllAppends(new DisconnectException("Broker " + brokerId + " closed the connection."));
                 return;
@@ -416,10 +418,15 @@ final class ProduceQueue {
             releaseBuffers();
             plan.finishRequest(false);
             idleConnections.add(connectionIndex);
-            // Their partitions may have other leaders by now, and each request to this broker could take a timeout.
-            List<Append> rejectedAppends = planner.removeAllBatches();
+            // Queued batches may have other leaders by now, and each request to this broker could take a timeout.
+            // An answer that has merely expired shows neither, and each rejected batch makes its writer read the log.
+            boolean confirmationExpired = confirmationAnswered && error instanceof TimeoutException;
+            List<Append> rejectedAppends = confirmationExpired ? List.of() : planner.removeAllBatches();
             appends.values().forEach(append -> append.listener().onOutcomeUnknown(error));
             rejectedAppends.forEach(append -> append.listener().onRejected(error));
+            if (confirmationExpired) {
+                eventLoop.execute(ProduceQueue.this::sendRequests);
+            }
         }
     }
 }

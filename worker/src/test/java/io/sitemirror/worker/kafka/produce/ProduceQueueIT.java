@@ -16,9 +16,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.TopicIdPartition;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ProduceQueueIT {
     private static final int PARTITION_COUNT = 16;
@@ -43,6 +46,54 @@ class ProduceQueueIT {
 
             assertThat(batchCount).isEqualTo(expectedBatchCount);
         }
+    }
+
+    /** A busy event loop delays the confirmation's response, or the produce request that follows it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void expiredConfirmationFailsOnlyItsOwnRequest(boolean expiresInEncoder) throws Exception {
+        EmbeddedKafka kafka = EmbeddedKafka.getShared();
+        try (Admin admin = kafka.createAdmin();
+                KafkaEventLoop eventLoop = new KafkaClients(kafka.getClientProperties()).startEventLoop("late")) {
+            TopicIdPartition partition = TestTopics.createTopic(admin, "late-" + expiresInEncoder, PARTITION_COUNT);
+            await().atMost(Duration.ofMinutes(1))
+                    .pollInSameThread()
+                    .until(() -> countBatchesOfFirstRequest(eventLoop, 0, partition) > 0);
+            ProduceQueue queue =
+                    new ProduceQueue(eventLoop, 0, false, 1, () -> 0, new SlowBrokerDetector(), new AppendLatencyLog());
+            Runnable blockEventLoop =
+                    () -> Utils.sleep(EpochConfirmation.TIMEOUT.plusMillis(100).toMillis());
+            CompletableFuture<Object> lateResult = new CompletableFuture<>();
+            CompletableFuture<Object> queuedResult = new CompletableFuture<>();
+
+            // A request has one batch per partition, so the second one waits in the queue.
+            eventLoop.execute(() -> {
+                queue.add(createAppend(partition, 1_000_001, expiresInEncoder ? blockEventLoop : () -> {}, lateResult));
+                queue.add(createAppend(partition, 1_000_002, () -> {}, queuedResult));
+                eventLoop.execute(expiresInEncoder ? () -> {} : blockEventLoop);
+            });
+
+            assertThat(lateResult.join()).isInstanceOf(TimeoutException.class);
+            assertThat(queuedResult.join()).isInstanceOf(Long.class);
+        }
+    }
+
+    private static ProduceQueue.Append createAppend(
+            TopicIdPartition partition, long producerId, Runnable onEncode, CompletableFuture<Object> result) {
+        ProducerIdentity producer = new ProducerIdentity("", producerId, (short) 0);
+        ProduceBatch.Builder builder = new ProduceBatch.Builder(producer, 0, "none", 1_000);
+        builder.addRecord(System.currentTimeMillis(), null, ByteBuffer.allocate(1), new Header[0]);
+        ProduceBatch batch = builder.build();
+        return new ProduceQueue.Append(
+                partition,
+                0,
+                KnownLogEnd.ANY,
+                new LogContinuity(),
+                new ProduceBatch(producer, 0, 1, batch.maxSize(), false, buffer -> {
+                    onEncode.run();
+                    return batch.encoder().apply(buffer);
+                }),
+                new CompletingListener(result, result::complete));
     }
 
     /** Appends one batch to each partition, and returns 0 unless all succeed. */
