@@ -6,11 +6,12 @@ Fixed. **Found by** a review of the code, and by an independent test of the gate
 
 **Cause.** Only `earliest` had the special case for offset 0, and no fetch advances a position in an empty log.
 
-**Fix.** Both bounds of an empty origin, a group's start and a commit there are one position. It is 0 in the first incarnation, and that of the next record in a later one.
+**Fix.** Both bounds of an empty origin, a group's start and a commit there are one position. It is 0 in the first incarnation, and the lowest number of a later one.
 For a consumer that has run through the recreation, the bounds are its own position, because nothing advances that.
 
 **A regression of the first fix,** found by an independent model's test: both bounds were always 0, so a `latest` consumer that started in a recreated, empty partition received the former topic's records after a switch.
 Advancing it by an empty batch was rejected, because by its source kafka-python 2.0.2 throws on one.
+The second fix gave the next record's number, with its leader epoch, and a further test found that consumers then skipped the topic's successor, which reuses the incarnation of a topic without records (`positionOfAnEmptyRecreatedOriginHasNoLeaderEpoch`).
 
 **Test.** `PositionEquivalenceTest.boundsAndCommitOfAnEmptyOriginAreEqual`, `boundsAndStartOfAnEmptyRecreatedOriginFollowTheFormerTopic` and `consumerThatRunsThroughARecreationIsAtTheEndOfTheEmptyOrigin`.
 

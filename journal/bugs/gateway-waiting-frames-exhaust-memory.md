@@ -14,7 +14,7 @@ Fixed. **Found by** a model's review of what the budgets omit, and then shown wi
 | A connection's state per partition had no bound, and stays after a rebalance. This was found by reading. | Each counts as 1 KiB of half the heap, and the connection that exceeds that is closed. |
 | A failed allocation kept its reservation. This has no test. | It is released. |
 
-The same load then read 4.9 GB without an error, and the process had 297 MB resident. An idle connection needs 5.2 KB of heap. Each figure is from one run without TLS.
+The same load then read 4.9 GB without an error, and the process had 297 MB resident. An idle connection needs 5.2 KB of heap, and 450 bytes for each partition that it fetches. Each figure is from one run without TLS.
 
 **Test.** `ClientConnectionTest.requestThatWaitsForTheBudgetHoldsOnlyASmallBuffer` and `smallRequestsWaitOnceTheyExceedTheBudgetByHalf`, `LimitsTest`, and `PartitionIsolationTest.connectionBeyondTheHeapForPartitionsIsClosedUntilAnotherHasEnded`.
 

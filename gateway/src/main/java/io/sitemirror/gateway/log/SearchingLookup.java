@@ -11,6 +11,9 @@ import org.apache.kafka.common.KafkaException;
 
 /** An {@link OffsetLookup} that answers from recently fetched ranges, and otherwise searches the log. Thread-safe. */
 public final class SearchingLookup implements OffsetLookup {
+    /** Each takeover adds a marker to an idle copy. */
+    private static final int MAX_TRAILING_MARKER_COUNT = 16;
+
     private record Bounds(long startOffset, long endOffset) {}
 
     private final LogAccess access;
@@ -186,23 +189,39 @@ public final class SearchingLookup implements OffsetLookup {
                 && neighbors.failure() == null;
     }
 
+    /** The end follows the origin's markers after the last record, so only a position at or before that record is deleted. */
     private static CompletableFuture<LocalPosition> locateInEmptiedCopy(
             PartitionLog log, long position, Bounds bounds, LocalPosition beyond) {
-        return log.getProvenance().fetchPositionBefore(bounds.startOffset()).thenApply(end -> {
-            // An end without a leader epoch is the start of a topic, which shows no unread record.
-            long endPosition = end.exact() && end.position().leaderEpoch() >= 0
-                    ? log.findPosition(bounds.startOffset() - 1, end.position())
-                    : -1;
-            if (position < endPosition) {
-                return new LocalPosition(
-                        LocalPosition.Kind.DELETED, bounds.startOffset(), beyond.localEpoch(), position);
-            }
-            if (position > endPosition) {
-                return beyond;
-            }
-            log.getRanges().addRange(new OffsetRange(beyond.offset(), position, 0, beyond.localEpoch()));
-            return new LocalPosition(LocalPosition.Kind.WITHIN, beyond.offset(), beyond.localEpoch(), position);
-        });
+        long startOffset = bounds.startOffset();
+        return fetchLowerBound(log, startOffset)
+                .thenCompose(end -> position > end
+                        ? completedFuture(beyond)
+                        : searchLastRecord(
+                                        log,
+                                        end,
+                                        startOffset - 1,
+                                        Math.max(0, startOffset - MAX_TRAILING_MARKER_COUNT - 1))
+                                .thenApply(last -> {
+                                    if (position <= last) {
+                                        return new LocalPosition(
+                                                LocalPosition.Kind.DELETED, startOffset, beyond.localEpoch(), position);
+                                    }
+                                    log.getRanges()
+                                            .addRange(
+                                                    new OffsetRange(beyond.offset(), position, 0, beyond.localEpoch()));
+                                    return new LocalPosition(
+                                            LocalPosition.Kind.WITHIN, beyond.offset(), beyond.localEpoch(), position);
+                                }));
+    }
+
+    /** Returns a position at or before a copy's last record from {@code offset} down to {@code minOffset}, or {@code BEGINNING}. */
+    private static CompletableFuture<Long> searchLastRecord(PartitionLog log, long end, long offset, long minOffset) {
+        return offset < minOffset
+                ? completedFuture(VirtualOffsets.BEGINNING)
+                : fetchLowerBound(log, offset)
+                        .thenCompose(bound -> bound < end
+                                ? completedFuture(bound)
+                                : searchLastRecord(log, end, offset - 1, minOffset));
     }
 
     private CompletableFuture<Long> searchLocalOffset(PartitionLog log, long localOffset, Bounds bounds) {
@@ -261,8 +280,13 @@ public final class SearchingLookup implements OffsetLookup {
             return first.virtualOffset();
         }
         long end = log.isCopy() ? VirtualOffsets.BEGINNING : encodeOriginEnd(log, bounds);
-        // Only a later incarnation has records before its offset 0, at other sites.
-        return bounds.endOffset() == 0 && VirtualOffsets.getIncarnation(end) == 0 ? VirtualOffsets.BEGINNING : end;
+        if (bounds.endOffset() > 0) {
+            return end;
+        }
+        // Only a later incarnation has records before its offset 0, at other sites. A successor of a topic without
+        // records reuses its incarnation, and starts at leader epoch 0.
+        int incarnation = VirtualOffsets.getIncarnation(end);
+        return incarnation <= 0 ? VirtualOffsets.BEGINNING : VirtualOffsets.encodeOffset(incarnation, 0, 0);
     }
 
     private static LocalPosition locatePosition(

@@ -99,6 +99,31 @@ class PositionEquivalenceTest extends GroupScenario {
         assertThat(fetchCopyError(toPosition(104))).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
     }
 
+    @Test
+    void positionBeforeAnOriginsLastMarkerIsTheEndOfAnEmptiedCopy() throws Exception {
+        emptyCopy(10);
+        site.copy.passOriginMarker();
+
+        assertThat(fetchCopyError(toPosition(110))).isEqualTo(Errors.NONE);
+        assertThat(commitAsMember(COPY_PARTITION, toPosition(110))).isEqualTo(Errors.NONE);
+        assertThat(site.getCopyOffset()).isEqualTo(11);
+        assertThat(fetchCopyError(toPosition(109))).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
+    }
+
+    /** A topic without records leaves its incarnation to its successor, which starts at leader epoch 0. */
+    @Test
+    void positionOfAnEmptyRecreatedOriginHasNoLeaderEpoch() throws Exception {
+        site.origin.addFormerTopic();
+        site.origin.electLeader();
+        site.refreshMetadata();
+        site.storeOriginOffset(0, 1);
+        long expected = VirtualOffsets.encodeOffset(1, 0, 0);
+
+        assertThat(listOffset(ORIGIN_PARTITION, ListOffsetsRequest.LATEST_TIMESTAMP))
+                .isEqualTo(expected);
+        assertThat(fetchCommit(ORIGIN_PARTITION).committedOffset()).isEqualTo(expected);
+    }
+
     /** Sarama asks for one partition at a time, and resets a position above the log end that another gateway gives it. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

@@ -55,6 +55,7 @@ public final class SimulatedLog implements LogAccess, Provenance {
     private int originIncarnation;
     private int readBytes = 300;
     private int readCount;
+    private int passedMarkerCount;
     private boolean convertsDeletedOffsets;
     private LocalPrefix prefix = LocalPrefix.NONE;
 
@@ -123,6 +124,11 @@ public final class SimulatedLog implements LogAccess, Provenance {
     public void expireRecords() {
         startOffset = endOffset;
         convertsDeletedOffsets = true;
+    }
+
+    /** Lets the workers convert the offsets after the last record to a position after an origin's marker. */
+    public void passOriginMarker() {
+        passedMarkerCount++;
     }
 
     public void truncateBatches(int batchCount) {
@@ -323,6 +329,7 @@ public final class SimulatedLog implements LogAccess, Provenance {
                 .mapToLong(entry -> entry.virtualOffset() + 1 - toPosition(0))
                 .max()
                 .orElse(0);
+        offset += entries.stream().allMatch(entry -> entry.localOffset() < localOffset) ? passedMarkerCount : 0;
         return completedFuture(
                 convertsDeletedOffsets
                         ? new Conversion(new OriginPosition(getTopicId(0), 0, offset), true)
