@@ -90,6 +90,28 @@ class StartGateTest {
         assertThat(queryState(east)).isEqualTo(State.SOURCE_UNREACHABLE);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void sourceIsDarkOnlyAfterTheRunningTargetHasObservedItsSilence(boolean targetPaused) throws Exception {
+        commitIndex(north, 5);
+        mesh.advanceSeconds(5);
+        if (targetPaused) {
+            east.workers.forEach(worker -> worker.process.pause());
+        } else {
+            east.killWorkers();
+        }
+        mesh.advanceSeconds(12);
+        north.killWorkers();
+        mesh.getSite("harbor").killWorkers();
+        east.restoreWorkers();
+        mesh.advanceSeconds(2);
+
+        assertThat(queryState(east)).isEqualTo(State.CHECKPOINT_PENDING);
+
+        mesh.advanceSeconds(12);
+        assertThat(queryState(east)).isEqualTo(State.SOURCE_UNREACHABLE);
+    }
+
     @Test
     void furtherInstancesAtARaisedPositionGetTheStateOfTheFirst() throws Exception {
         commitIndex(north, 5);

@@ -12,9 +12,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The role of each site in a move, and how it has answered one query. */
-final class MoveSites {
-    /** A source whose checkpoints are younger than this may only be replacing a worker. */
-    private static final long MIN_DARK_SOURCE_AGE_MS = 10_000;
+public final class MoveSites {
+    /** A source that has been silent for less than this may only be replacing a worker. */
+    public static final long MIN_DARK_SOURCE_AGE_MS = 10_000;
 
     final String target;
 
@@ -119,11 +119,15 @@ final class MoveSites {
         return sources.stream().filter(site -> !isReachable(site)).toList();
     }
 
-    /** A source that stops answering during a planned move does not turn it into an unplanned one. */
+    /**
+     * A source that stops answering during a planned move does not turn it into an unplanned one. A high or unknown age alone
+     * is no evidence, because a takeover, a pause or a late translation at the target causes it too.
+     */
     boolean isDark(String site, GroupSummary local) {
         return isAssumedLost(site)
                 || (!isReachable(site)
                         && !answeredSites.contains(site)
+                        && !local.getLiveSourcesList().contains(site)
                         && local.getAgeMsOrDefault(site, Long.MAX_VALUE) > MIN_DARK_SOURCE_AGE_MS);
     }
 

@@ -32,6 +32,7 @@ record GroupQueries(
         PositionSummary summary,
         PartitionView view,
         CheckpointImporter importer,
+        List<String> liveSources,
         Collection<TableExport> exports,
         ShardEngine.Context context) {
     private static final Logger LOG = LoggerFactory.getLogger(GroupQueries.class);
@@ -165,6 +166,7 @@ record GroupQueries(
         boolean local = query.peerSite().equals(table.getScope().site());
         if (local) {
             describePassedRecords(reading);
+            reading.summary.addAllLiveSources(liveSources);
         } else {
             reading.summary.setRelayingMs(exports.stream()
                     .filter(export -> export.sendsGroup(query.peerSite(), group.getName()))

@@ -483,7 +483,7 @@ public final class ShardEngine implements ShardReader.Target, StoredState, Excha
         query.request().getResolveGroupsList().stream()
                 .filter(query.selector())
                 .forEach(group -> commands.moveGroup(group, /* resolvesConflicts= */ true));
-        new GroupQueries(table, summary, view, importer, exports, context).describeGroups(query, response);
+        createQueries().describeGroups(query, response);
     }
 
     /** Returns the partition and committed offset of each position of {@code group} in a copy. */
@@ -501,7 +501,12 @@ public final class ShardEngine implements ShardReader.Target, StoredState, Excha
 
     /** Adds the groups for which a refilled copy must wait, and the shard unless it lacks one of {@code copies}. */
     public void describeRefills(Map<String, String> copies, PositionsResponse.Builder response) {
-        new GroupQueries(table, summary, view, importer, exports, context).describeRefills(copies, response);
+        createQueries().describeRefills(copies, response);
+    }
+
+    private GroupQueries createQueries() {
+        return new GroupQueries(
+                table, summary, view, importer, reachability.listLiveSources(getScope()), exports, context);
     }
 
     /** Returns where the consumers of a group of this shard must start, or why that is not known yet. */

@@ -1,7 +1,9 @@
 package io.sitemirror.worker.position.shell;
 
+import io.sitemirror.worker.position.query.MoveSites;
 import io.sitemirror.worker.runtime.Scheduler;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -20,18 +22,29 @@ final class SiteReachability {
     /** Exceeds the jitter of a time that stands still. */
     private static final long MIN_ADVANCE_MS = 500;
 
+    /** In the rest of a longer interval between two updates, this worker was paused and could receive nothing. */
+    private static final long MAX_OBSERVED_INTERVAL_MS = 1_000;
+
     /** How far the imports from one site have come, and when they last showed that they continue. */
     private static final class ImportActivity {
         long completeUntilMs = Long.MIN_VALUE;
         long activeMs = Long.MIN_VALUE;
+        long checkMs;
         boolean rowsArrived;
+
+        /** For how long the imports have stood still while this shard was running. */
+        long observedSilenceMs;
 
         /** Returns whether the imports, which are complete until {@code untilMs}, have stood still for the timeout. */
         boolean isStalled(long untilMs, long nowMs) {
             boolean advanced = untilMs > completeUntilMs + MIN_ADVANCE_MS;
             if (advanced || rowsArrived) {
                 activeMs = completeUntilMs == Long.MIN_VALUE ? untilMs : nowMs;
+                observedSilenceMs = 0;
+            } else {
+                observedSilenceMs += Math.min(nowMs - checkMs, MAX_OBSERVED_INTERVAL_MS);
             }
+            checkMs = nowMs;
             completeUntilMs = advanced ? untilMs : completeUntilMs;
             rowsArrived = false;
             return nowMs - activeMs > OUTAGE_TIMEOUT_MS;
@@ -115,6 +128,13 @@ final class SiteReachability {
     /** Returns the time of the last complete import from each site from which nothing new arrives. */
     Map<String, Long> getStallStartsMs() {
         return stallStartsMs;
+    }
+
+    /** Returns the other sites whose silence this shard has not observed for long enough to call them dark. */
+    List<String> listLiveSources(MirrorScope scope) {
+        return scope.config().getOtherSites(scope.site()).stream()
+                .filter(site -> getActivity(activities, site).observedSilenceMs <= MoveSites.MIN_DARK_SOURCE_AGE_MS)
+                .toList();
     }
 
     boolean isImportCompleted() {
