@@ -175,10 +175,14 @@ final class CopyingSite extends AbstractSite {
 
     /** Replaces the origin topic {@code topic} by one with an empty partition.  */
     void recreateTopic(String topic) {
+        deleteTopic(topic);
+        addPartition(topic);
+    }
+
+    void deleteTopic(String topic) {
         originTopics.remove(topic);
         logs.values().removeIf(log -> log.partition.topic().equals(topic));
         coordinator.deleteTopic(topic);
-        addPartition(topic);
     }
 
     void produceRecords() {

@@ -136,6 +136,7 @@ record SimulatedFeed(CopyingMesh mesh, CopyingSite target, Scheduler process) im
             if (!origin.hasLiveWorker()
                     || !mesh.isConnected(origin, target)
                     || origin.cluster.getBrokers().isReadStalled(partition.toLocalPartition(origin.name))
+                    || origin.findLog(partition) == null
                     || !origin.findLog(partition).log.getTopicId().equals(position.topicId())
                     || !deliverHistory(origin)
                     || target.feedStalled) {

@@ -208,6 +208,18 @@ public record MirrorScope(
         return configuredSites.stream().anyMatch(origin -> !origin.equals(site) && topic.startsWith(origin + "."));
     }
 
+    /** Returns the origin that the name of {@code partition} denotes, even if that does not exist, or null if it is no copy's name. */
+    @Nullable
+    OriginPartition parseCopyName(TopicPartition partition) {
+        for (String origin : config.getOrigins(site)) {
+            String prefix = OriginPartition.getRemoteTopicName(origin, "");
+            if (partition.topic().startsWith(prefix)) {
+                return new OriginPartition(origin, partition.topic().substring(prefix.length()), partition.partition());
+            }
+        }
+        return null;
+    }
+
     public @Nullable Uuid findLocalTopicId(TopicPartition partition) {
         Topic topic = topics.get(partition.topic());
         return topic == null ? null : topic.localId();

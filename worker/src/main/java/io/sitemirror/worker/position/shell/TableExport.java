@@ -226,11 +226,14 @@ final class TableExport implements ShardExport {
     }
 
     private void encodePosition(TrackedPosition tracked, boolean returned, CheckpointEncoder encoder) {
-        OriginPartition origin = findOrigin(tracked.partition);
+        MirrorScope scope = table.getScope();
+        OriginPartition exportedOrigin = findOrigin(tracked.partition);
+        // The target's own checkpoints return to it even if this site has deleted the copy, or exports nothing in it.
+        OriginPartition origin =
+                exportedOrigin == null && returned ? scope.parseCopyName(tracked.partition) : exportedOrigin;
         if (origin == null) {
             return;
         }
-        MirrorScope scope = table.getScope();
         TrackedGroup group = tracked.group;
         for (Checkpoint checkpoint : group.readCheckpoints(tracked.index)) {
             String site = checkpoint.getSite();
@@ -239,7 +242,7 @@ final class TableExport implements ShardExport {
                     : site.equals(target.getSite())
                             ? returned
                             : relaying || !scope.configuredSites().contains(site);
-            if (sent) {
+            if (sent && (exportedOrigin != null || site.equals(target.getSite()))) {
                 LegacyDetails legacy = target.acceptsFacts()
                         ? LegacyDetails.NONE
                         : LegacyConverter.deriveDetails(group, tracked.readPosition(), site);
