@@ -16,6 +16,6 @@ The HTTP server stops accepting at 520 active requests, so that the others wait 
 | Only `jdk.httpserver.maxConnections` | The server closes the excess, and `curl --retry` does not retry that. It now bounds only connections that send no request. |
 | Leaving the group when descriptors run out | With the budget, the cause is a limit that the other workers have too. |
 
-**Cost.** With 8,192 descriptors and 40 brokers, commits get 91 instead of 384 connections per broker, so a slow broker delays its checkpoints more. The systemd unit's 65,536 give 109 brokers the full count.
+**Cost.** With 8,192 descriptors and 40 brokers, commits get 91 instead of 384 connections per broker, so a slow broker delays its checkpoints more. Connections that send no request can fill the HTTP share, and further ones are then closed. The systemd unit's 65,536 give 109 brokers the full count.
 
 **Tests.** `ConnectionBurstTest`, seen failing; `ConnectionRangeTest.burstsAtAllBrokersFitTheDescriptors` and `DescriptorMonitorTest` cover new code.

@@ -35,3 +35,5 @@ In the last, the median position took 10 s: about 3.5 s to its export, up to 5 s
 Not tried: raising a transaction timeout without the pause for a new epoch, which took up to 2 s.
 
 [Later changes](position-thread-saturated.md) and [parallel shards](../position-parallel-shards.md) address the position thread. `OpenCheckpointAgeBugsTest` shows a return, first commits and a mass move, all at the rate measured after a return.
+
+Wide groups show the same with few commit requests: [a million first positions](../worker-limits.md#what-stands-in-the-way-of-wide-first-commits) at one worker made unrelated checkpoints 45 s old.
