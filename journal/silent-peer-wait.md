@@ -50,7 +50,7 @@ The wait asks the origin once in 5 s per partition. No format changes. It was no
 
 ## New seeds
 
-No seed skipped a record that its origin still had, or repeated one beyond what the oracle allows.
+No seed of these two runs skipped a record that its origin still had, or repeated one beyond what the oracle allows.
 
 | Simulation | Code | Seeds | Failed | P8 missed without history IDs, counted apart |
 |---|---|---|---|---|
@@ -65,3 +65,5 @@ No seed skipped a record that its origin still had, or repeated one beyond what 
 | 809032, 701098 | A reported wait for a peer that only the origin reaches, and that has no record which the origin lacks | Not traced further |
 
 Seeds 700316, 700593 and 700666 of `runUncleanElections` missed records without a report before the wait, and no longer do. All three have no history IDs, and the wait only changes their histories.
+
+A further run of seeds from 820,000 on, with the fix for empty copies, was stopped after 1,500. Seed 820163 [repeats records](bugs/survivors-exchange-tails-repeatedly.md), and 821422 had [a stalled copy](bugs/divergence-blocks-deleted-topic.md).

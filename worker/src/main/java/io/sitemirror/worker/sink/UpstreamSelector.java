@@ -428,8 +428,11 @@ final class UpstreamSelector implements PeerSearch.Listener {
 
     @Override
     public @Nullable CopyListener onFound(PeerSearch.Query query, CopySubscription subscription, CopyStart start) {
+        // Nothing resolves a divergence of a deleted topic.
+        boolean resolved = queue.getUnresolvedDivergence() == null
+                || query.request().origin().verdict() == Verdict.GONE;
         boolean current = Objects.equals(searchPosition, queue.getCopiedPosition())
-                && (heldGap != null || (queue.isEmpty() && queue.getUnresolvedDivergence() == null));
+                && (heldGap != null || (queue.isEmpty() && resolved));
         Gap gap = heldGap;
         if (gap != null && searchLacksAnswer && silentPeer != null) {
             // The stream can lead past the gap.

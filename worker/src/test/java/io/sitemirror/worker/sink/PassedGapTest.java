@@ -99,6 +99,19 @@ class PassedGapTest {
     }
 
     @Test
+    void copyGetsTheLostTailOfATopicThatIsDeletedDuringItsWait() {
+        loseRecords(Loss.PARTLY_COPIED_TAIL, 0);
+        sites.heal(sites.north, sites.harbor);
+        sites.advanceMillis(20_000);
+        sites.deleteOriginTopic();
+        List.of(sites.east, sites.harbor).forEach(Site::receiveTopicList);
+        sites.network.healAll();
+        sites.advanceMillis(90_000);
+
+        assertHarborHasAllRecords();
+    }
+
+    @Test
     void copyWaitsBeforeALeaderEpochThatTheOriginHasLost() {
         appendRecords(3);
         sites.advanceMillis(5_000);

@@ -1,5 +1,6 @@
 package io.sitemirror.worker.sink;
 
+import static io.sitemirror.testing.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -46,6 +47,15 @@ class SurvivorSimulationTest {
         try (SurvivorSimulation simulation = new SurvivorSimulation(new Random(new Random(seed).nextLong()))) {
             assertThatCode(simulation::runEpisodes).doesNotThrowAnyException();
         }
+    }
+
+    @Test
+    void survivorsExchangeTwoLostTailsOnce() {
+        expectFailure("survivors-exchange-tails-repeatedly", "is repeated or late", () -> {
+            try (SurvivorSimulation simulation = new SurvivorSimulation(new Random(new Random(820_163).nextLong()))) {
+                simulation.runEpisodes();
+            }
+        });
     }
 
     /** In this seed, a passed lost tail returns to the origin. */
