@@ -29,7 +29,7 @@ Each figure is from one run. Unless stated, Harbor was stopped, and the workers 
 
 | Subject | Live heap | Estimate |
 |---|---|---|
-| 2.2 million positions of wide groups, no connection | 691 MiB | 1,183 MiB |
+| 2.2 million positions of wide groups, no connection | 691 MiB | 1,179 MiB |
 | 1 million of them, one connection | 423 MiB | 536 MiB |
 | 200,000 groups of two positions, one connection | 486 MiB | 595 MiB |
 | The same after a move | 595 MiB | 633 MiB |

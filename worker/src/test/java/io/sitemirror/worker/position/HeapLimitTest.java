@@ -7,6 +7,7 @@ import io.sitemirror.worker.position.query.FailoverRun;
 import io.sitemirror.worker.position.query.MoveRequest;
 import io.sitemirror.worker.position.query.Verdict;
 import io.sitemirror.worker.position.session.ShardId;
+import io.sitemirror.worker.proto.GroupStartQuery;
 import io.sitemirror.worker.proto.GroupSummary;
 import io.sitemirror.worker.proto.PositionsRequest;
 import io.sitemirror.worker.proto.PositionsResponse;
@@ -186,6 +187,27 @@ class HeapLimitTest {
         assertThat(north.queryShards("east", request))
                 .map(GroupSummary::getGroup)
                 .contains("job-99");
+    }
+
+    @Test
+    void gatewayLeavesNoRefusedGroupToItsResetPolicy() {
+        commitGroups(100, 100, "");
+        GroupStartQuery query = GroupStartQuery.newBuilder()
+                .setGroup("job-99")
+                .setMaxAgeMs(60_000)
+                .addTopics(GroupStartQuery.Topic.newBuilder()
+                        .setName("east.orders")
+                        .addPartitions(0))
+                .build();
+
+        assertThat(north.workers.stream().flatMap(worker -> worker.mirror.getRunningShards().stream()))
+                .filteredOn(shard -> shard.id.containsGroup("job-99"))
+                .singleElement()
+                .matches(shard -> shard.engine
+                        .describeStart(query)
+                        .getGroup()
+                        .getPartitions(0)
+                        .getSeeded());
     }
 
     @Test
