@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,9 @@ record SimulatedFeed(CopyingMesh mesh, CopyingSite target, Scheduler process) im
         private boolean compared;
         private int maxLeaderEpoch = OriginPosition.UNKNOWN_EPOCH;
         private @Nullable OriginHistory unsentHistory;
+
+        /** The sink may not have appended it yet. */
+        private @Nullable LogRecord lastDeliveredRecord;
 
         PollingSubscription(
                 OriginPartition partition, OriginPosition position, FeedListener listener, boolean started) {
@@ -127,8 +131,8 @@ record SimulatedFeed(CopyingMesh mesh, CopyingSite target, Scheduler process) im
             List<LogRecord> copied = target.findLog(partition).log.getRecordHistory();
             return origin.getRecordHistory().stream()
                     .filter(record -> record.offset() == position.offset() - 1 && !NumberedLog.isAborted(record))
-                    .allMatch(record ->
-                            copied.stream().anyMatch(other -> other.value().equals(record.value())));
+                    .allMatch(record -> Stream.concat(copied.stream(), Stream.ofNullable(lastDeliveredRecord))
+                            .anyMatch(other -> other.value().equals(record.value())));
         }
 
         private void deliverBlock() {
@@ -190,6 +194,7 @@ record SimulatedFeed(CopyingMesh mesh, CopyingSite target, Scheduler process) im
             for (LogBatch batch : batches) {
                 for (LogRecord record : batch.readRecords()) {
                     if (!NumberedLog.isAborted(record)) {
+                        lastDeliveredRecord = record;
                         records.add(new OriginRecord(
                                 record.offset(),
                                 batch.leaderEpoch(),
