@@ -88,3 +88,13 @@ In 5 of 8,000 seeds, a site lost its state's tail and got back a checkpoint with
 | The rewind had come with a translation (103553) | The commits get a start ID of their own. They are still superseded, but no longer replaced, and a move is `rewound`. | `commitsThatMayLackARegainedRewindAreReportedAsRewound` |
 
 The second still repeats: a restored site has the same replay, and there the rewind must apply. Only the identity of the checkpoint's commit record would tell them apart, which costs 8 bytes per checkpoint and a lookup.
+
+## A compacted rewind and the loss of the whole state
+
+Open, and not tried. **Found by** position seed 8203032 at 6c935a1b.
+
+A group is rewound while its site has no worker, its commits are compacted, and the site loses its stored state. The one remaining commit is taken to continue the returned checkpoint, although it is below it. The further commit of another site then wins, and `failover` succeeds.
+
+A lower commit could count as a rewind there. The return and the conversion come in either order, so that needs a rule in both. A site that is restored from a backup without workers' state has the same records, and would then lower all sites to the backup.
+
+`LostStateTailTest.compactedRewindSurvivesTheLossOfTheWholeState` is expected to fail.

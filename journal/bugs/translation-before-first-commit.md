@@ -23,6 +23,7 @@ The load's lightweight groups commit without members and leader epochs, so each 
 | Run | Evidence | Cause |
 |---|---|---|
 | 120 brokers: 170 warnings at three sites | They concern 9 of about 6,700 moved groups, and 52 after the failback. All name the new site, and end within 17 s. Of the 52, 31 are in one load process and have commit slots within 0.3 s of each other. | Inferred, not traced: those groups had committed just before the move, fetched the translation before that one, and first committed 5 s later from a reader that lagged. That is the history above. |
+| 120 brokers at twice the load, at 1d31ed8c: 332 warnings | All 14 groups of the move, and 88 of the 101 of the failback, belong to two of the load's processes. Every worker serves the groups of all processes. | Those processes committed less at the new site than they had at the old one, presumably because their shared reader lagged there. So the load triggers it, with a history that the product does count as a rewind. |
 | Three starved cores, with every rewind logged | 4,478 commits counted as rewinds, and none was backward. 47 positions of 9 groups were reported, until the end of the run. All had returned to a site that still had their own commit. They name the site that the group had left. | The failback preceded the translation of the other site's first commit. The two first commits are then concurrent rewinds, of which the lower wins for `groups.max-overlap`. |
 
 | Option, all rejected | Reason |
@@ -34,6 +35,9 @@ The load's lightweight groups commit without members and leader epochs, so each 
 | The load commits leader epochs, as stock clients do | It removes the second run's cause from the benchmark, and not from the product. |
 
 `failbackOfAGroupWithoutLeaderEpochsBeforeItsFirstTranslationIsNoRewind` is expected to fail.
+
+The run at twice the load also had two `POSITION_REGRESSED`, of 10 and 28 records, within 2 s of the move. No worker reported a rewind for those groups. The checker compares a move's `OffsetFetch` with all observations up to its response,
+including later fetches on another connection, so a translation between the two would explain them. That is not confirmed, and the checker is unchanged.
 
 **The age.** `positions` reported a normal age for a lowered position. It is now unknown until the group has caught up, as in `failover` and `audit`; `AmbiguousRewindTest.positionsReportsNoAgeUntilTheGroupHasCaughtUp` failed before.
 The metric and the JSON of `status` have one age per source. One replay of a day would hide or raise that of all other groups, so they keep it, beside the count of `position_rewound`.

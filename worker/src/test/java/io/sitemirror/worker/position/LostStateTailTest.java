@@ -1,5 +1,6 @@
 package io.sitemirror.worker.position;
 
+import static io.sitemirror.testing.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.worker.kafka.group.GroupRecord;
@@ -173,6 +174,19 @@ class LostStateTailTest extends CommitScenario {
         mesh.advanceSeconds(15);
 
         assertPositions(120, 120, 120);
+    }
+
+    @Test
+    void compactedRewindSurvivesTheLossOfTheWholeState() {
+        commitAndStore(north, 300);
+        commitAndWait(east, 400);
+        north.killWorkers();
+        getStateLog(north).truncate(0);
+        north.commitPosition(GROUP, ORIGIN, 120);
+
+        compactAndRestoreWorkers(north);
+
+        expectFailure("lost-site-state", "[400L, 400L, 400L]", () -> assertPositions(120, 120, 120));
     }
 
     /** Returns the end offset of the state log of {@code site} once it has the commit. */
