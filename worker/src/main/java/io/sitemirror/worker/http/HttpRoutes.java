@@ -145,8 +145,9 @@ final class HttpRoutes {
                     && queries.areGroupsNew(request.groupPattern())) {
                 return createReadinessResponse(
                         List.of(),
-                        List.of("Group " + request.groupPattern()
-                                + " is new at all sites, and starts by its reset policy."),
+                        List.of(
+                                "Group " + request.groupPattern()
+                                        + " is new at all sites, or is a rehearsal. Where it has no offset, it starts by its reset policy."),
                         503);
             }
             boolean excluded = report.groups().isEmpty()

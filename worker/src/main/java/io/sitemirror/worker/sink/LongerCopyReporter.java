@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** Names the peers that hold, or may hold, records which a worker's copies lack, while the origin does not serve them. */
 final class LongerCopyReporter {
@@ -21,9 +22,11 @@ final class LongerCopyReporter {
     private record Example(OriginPartition partition, boolean confirmed) {}
 
     private final ProblemRegistry problems;
+    private final Predicate<String> isLost;
     private Set<Source> reportedSources = Set.of();
 
-    LongerCopyReporter(ProblemRegistry problems) {
+    LongerCopyReporter(ProblemRegistry problems, Predicate<String> isLost) {
+        this.isLost = isLost;
         this.problems = problems;
     }
 
@@ -57,7 +60,17 @@ final class LongerCopyReporter {
                                         source.origin(), example.partition().topic()),
                                 example.partition().partition(),
                                 source.origin()),
-                "Wait until the records are copied from there, which needs the workers and brokers of site %s. If site %s or that one will never return, move it to lost-sites. To continue without the records, remove the flow from %s to %s."
-                        .formatted(source.peer(), source.origin(), source.origin(), source.peer())));
+                describeFix(source)));
+    }
+
+    /** A peer does not tell that it withholds a topic whose restriction this site has not applied. */
+    private String describeFix(Source source) {
+        return ("Wait until the records are copied from there, which needs the workers and brokers of site %1$s. "
+                        + "If a topic's ACLs were restricted after this site last got them from %2$s, it waits for %2$s, or until you give its copy those ACLs and list it in replication.acl-exempt-topics. "
+                        + "If site %3$s will never return, move it to lost-sites. To continue without the records, remove the flow from %2$s to %1$s.")
+                .formatted(
+                        source.peer(),
+                        source.origin(),
+                        isLost.test(source.origin()) ? source.peer() : source.origin() + " or " + source.peer());
     }
 }

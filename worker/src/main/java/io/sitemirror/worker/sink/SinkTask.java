@@ -81,7 +81,8 @@ final class SinkTask {
         this.catalog = catalog;
         Scheduler scheduler = context.scheduler();
         fenceContext = context.createFenceContext();
-        longerCopies = new LongerCopyReporter(context.problems());
+        longerCopies = new LongerCopyReporter(
+                context.problems(), origin -> config.get().lostSites().contains(origin));
         appendScheduler = new AppendScheduler(scheduler);
         context.peers().setConnectionListener(this::updateUpstreams);
         context.copies().getInquiryForwarder().setPeers(context.peers());

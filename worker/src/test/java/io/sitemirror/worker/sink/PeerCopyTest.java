@@ -369,6 +369,8 @@ class PeerCopyTest {
             newSite.heal(newSite.east, newSite.harbor);
             newSite.advanceMillis(10_000);
             assertThat(newSite.harbor.getProblemKinds()).contains(LongerCopyReporter.LONGER_COPY_AT_PEER);
+            assertThat(newSite.harbor.problems.getProblems())
+                    .anyMatch(problem -> problem.fix().contains("If site east will never return"));
 
             newSite.east.getLog(0).setHealth(SimulatedLog.Health.WRITABLE);
             newSite.advanceMillis(20_000);

@@ -53,6 +53,8 @@ class RestrictedTopicTest {
         sites.heal(sites.east, sites.harbor);
         assertHarborHas(5);
         assertThat(sites.harbor.getProblemKinds()).contains("longer_copy_at_peer");
+        assertThat(sites.harbor.problems.getProblems())
+                .anyMatch(problem -> problem.fix().contains("replication.acl-exempt-topics"));
 
         sites.east.config.set(TestConfigs.createThreeSites("replication: {acl-exempt-topics: [orders]}"));
         assertHarborHas(15);
