@@ -95,6 +95,18 @@ tests:
         exp_samples:
           - {labels: '{site="harbor",origin="east"}', value: 1}
 
+  - name: an origin alerts for its time limit while the target exports nothing
+    interval: 1m
+    input_series:
+      - {series: 'sitemirror_unsent_size_margin_seconds{site="east",target="harbor"}', values: 500000+0x30}
+      - {series: 'sitemirror_unsent_time_margin_seconds{site="east",target="harbor"}', values: 43500-60x30}
+      - {series: 'sitemirror_unsent_time_margin_seconds{site="north",target="harbor"}', values: 604800-60x30}
+    promql_expr_test:
+      - expr: count by (site, origin) (ALERTS{alertname="SiteMirrorRetentionWillOvertakeBacklog",alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{site="harbor",origin="east"}', value: 1}
+
   - name: a shrinking backlog saturates the link without a retention alert
     interval: 1m
     input_series:

@@ -45,10 +45,13 @@ groups:
             and max by (site, origin) (sitemirror_lag_seconds) > 60
           or min by (site, origin) (
             label_replace(
-              label_replace(sitemirror_unsent_size_margin_seconds, "origin", "$1", "site", "(.*)"),
+              label_replace(
+                sitemirror_unsent_size_margin_seconds < 12 * 3600 or sitemirror_unsent_time_margin_seconds < 12 * 3600,
+                "origin", "$1", "site", "(.*)"
+              ),
               "site", "$1", "target", "(.*)"
             )
-          ) < 12 * 3600
+          )
         for: 5m
         labels: {severity: critical}
         annotations:

@@ -255,7 +255,10 @@ final class Worker {
                 membership,
                 () -> missingCopies.adjustSample(sampler.get()));
         WorkerReporter reporter = new WorkerReporter(
-                () -> progress.createSample().withSizeMargins(shared.topics().getSizeMarginsMs()), problems);
+                () -> progress.createSample()
+                        .withSizeMargins(shared.topics().getSizeMarginsMs())
+                        .withTimeMargins(shared.topics().getTimeMarginsMs()),
+                problems);
         StatusService status = new StatusService(site, config, transport, membership, reporter);
         operations.scheduleWithFixedDelay(reporter::recordSample, 0, 1, TimeUnit.SECONDS);
         startLimitMonitors(operations, shared.clients(), addresses.advertised());

@@ -37,6 +37,7 @@ final class MetricsPage {
         StoredAges ages = report.current().storedAges();
         page.addFlows(report.current().flows(), ages == null ? Set.of() : ages.firstCopyOrigins());
         page.addSizeMargins(report.current().sizeMarginsMs());
+        page.addTimeMargins(report.current().timeMarginsMs());
         page.addCheckpoints(otherSites, report.current().checkpoints());
         page.addLinks(budgets, report.current().traffic());
         page.addPeers(otherSites, report.current());
@@ -118,6 +119,14 @@ final class MetricsPage {
                 .addGauge(
                         "unsent_size_margin_seconds",
                         "Estimated time until retention.bytes deletes records that a disconnected site lacks. Only the leader exports it.",
+                        entry -> convertMarginToSeconds(entry.getValue()));
+    }
+
+    private void addTimeMargins(Map<String, Long> marginsMs) {
+        writer.createSeries(marginsMs.entrySet(), entry -> Labels.of("target", entry.getKey()))
+                .addGauge(
+                        "unsent_time_margin_seconds",
+                        "Smallest retention.ms of the topics that flow to a disconnected site, minus the outage's duration. Only the leader exports it.",
                         entry -> convertMarginToSeconds(entry.getValue()));
     }
 

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param storedAges null until the worker has its assignment and the stored times, and from earlier releases
  * @param sizeMarginsMs by disconnected site, the time until {@code retention.bytes} deletes local records that it lacks
+ * @param timeMarginsMs the same for {@code retention.ms}
  */
 public record WorkerSample(
         long uptimeMs,
@@ -19,7 +20,8 @@ public record WorkerSample(
         List<PeerTraffic> traffic,
         @JsonSetter(nulls = Nulls.AS_EMPTY) List<UnsentStatus> unsent,
         @Nullable StoredAges storedAges,
-        @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Long> sizeMarginsMs) {
+        @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Long> sizeMarginsMs,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Long> timeMarginsMs) {
     public WorkerSample(
             long uptimeMs,
             List<FlowStatus> flows,
@@ -27,7 +29,7 @@ public record WorkerSample(
             List<PeerTraffic> traffic,
             List<UnsentStatus> unsent,
             @Nullable StoredAges storedAges) {
-        this(uptimeMs, flows, checkpoints, traffic, unsent, storedAges, Map.of());
+        this(uptimeMs, flows, checkpoints, traffic, unsent, storedAges, Map.of(), Map.of());
     }
 
     public WorkerSample(
@@ -40,11 +42,16 @@ public record WorkerSample(
     }
 
     public WorkerSample withCheckpoints(List<CheckpointStatus> newCheckpoints) {
-        return new WorkerSample(uptimeMs, flows, newCheckpoints, traffic, unsent, storedAges, sizeMarginsMs);
+        return new WorkerSample(
+                uptimeMs, flows, newCheckpoints, traffic, unsent, storedAges, sizeMarginsMs, timeMarginsMs);
     }
 
     public WorkerSample withSizeMargins(Map<String, Long> marginsMs) {
-        return new WorkerSample(uptimeMs, flows, checkpoints, traffic, unsent, storedAges, marginsMs);
+        return new WorkerSample(uptimeMs, flows, checkpoints, traffic, unsent, storedAges, marginsMs, timeMarginsMs);
+    }
+
+    public WorkerSample withTimeMargins(Map<String, Long> marginsMs) {
+        return new WorkerSample(uptimeMs, flows, checkpoints, traffic, unsent, storedAges, sizeMarginsMs, marginsMs);
     }
 
     public boolean isConnectedTo(String site) {

@@ -68,7 +68,8 @@ class HttpEndpointsIT {
                     List.of(new CheckpointStatus("north", 20, 3, 0, 9, 800, true)),
                     List.of(new PeerTraffic("north", "records", 2, 10, 20)),
                     List.of())
-            .withSizeMargins(Map.of("east", 60_000L));
+            .withSizeMargins(Map.of("east", 60_000L))
+            .withTimeMargins(Map.of("east", 90_000L));
 
     private final ProblemRegistry problems = new ProblemRegistry();
     private final Membership membership = new StaticMembership("harbor", SELF);
@@ -178,7 +179,9 @@ class HttpEndpointsIT {
     @Test
     void startGateAdmitsANewGroupOnlyWhileAllSitesAnswer() throws IOException {
         groupReadiness = request -> new FailoverReport("harbor", List.of(), List.of());
-        assertThat(sendRequest("GET /ready?group=new", "localhost")).startsWith("HTTP/1.1 200");
+        assertThat(sendRequest("GET /ready?group=new", "localhost"))
+                .startsWith("HTTP/1.1 200")
+                .contains("or is a rehearsal");
         assertThat(sendRequest("GET /ready?group=unmirrored", "localhost")).startsWith("HTTP/1.1 503");
 
         groupReadiness = request -> new FailoverReport("harbor", List.of("east"), List.of());

@@ -246,12 +246,17 @@ public sealed interface CatalogEntry {
     /**
      * The end offsets of a size-limited local topic at {@code timeMs}, shortly before {@code target} disconnected.
      *
+     * @param topicId {@link Uuid#ZERO_UUID} in an entry without offsets, whose time holds for all topics
      * @param endOffsets by partition index; a partition is missing if no delivery of it is known
      */
     record DeliveredOffsets(String target, Uuid topicId, Map<Integer, Long> endOffsets, long timeMs)
             implements CatalogEntry {
         public static String toKey(String target, Uuid topicId) {
             return VERSION_3_KEY_PREFIX + "delivered/" + target + "/" + topicId;
+        }
+
+        public boolean coversAllTopics() {
+            return topicId.equals(Uuid.ZERO_UUID);
         }
 
         @Override

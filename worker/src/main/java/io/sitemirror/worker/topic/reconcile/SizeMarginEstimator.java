@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SizeMarginEstimator {
     /** A site counts as having received only what is this old, because a broken connection takes time to close. */
-    private static final Duration DELIVERY_DELAY = Duration.ofSeconds(15);
+    static final Duration DELIVERY_DELAY = Duration.ofSeconds(15);
 
     private record Key(Uuid topicId, int partition) {}
 
@@ -131,6 +131,7 @@ final class SizeMarginEstimator {
         Map<Uuid, String> namesById = new HashMap<>();
         site.topics().values().forEach(topic -> namesById.put(topic.topicId(), topic.name()));
         return site.storedDeliveries().stream()
+                .filter(entry -> !entry.coversAllTopics())
                 .filter(entry -> {
                     String name = namesById.get(entry.topicId());
                     return name == null

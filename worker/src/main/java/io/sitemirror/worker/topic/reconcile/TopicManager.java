@@ -38,6 +38,7 @@ import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -81,8 +82,10 @@ public final class TopicManager implements AutoCloseable {
     private final DeletedTopicAcls deletedTopicAcls = new DeletedTopicAcls();
     private final RecordSizeSampler recordSizes;
     private final SizeMarginEstimator sizeMargins = new SizeMarginEstimator();
+    private final TimeMarginEstimator timeMargins = new TimeMarginEstimator();
     private final Function<RemoteTopic, FormerTopics> findFormerTopics;
     private volatile Map<String, Long> sizeMarginsMs = Map.of();
+    private volatile Map<String, Long> timeMarginsMs = Map.of();
 
     /** By the name of a local copy, as of the last cycle. */
     private volatile Map<String, FormerTopics> formerTopics = Map.of();
@@ -188,6 +191,11 @@ public final class TopicManager implements AutoCloseable {
         return sizeMarginsMs;
     }
 
+    /** Returns, as the leader, the last result of {@link TimeMarginEstimator#updateMargins}. Thread-safe. */
+    public Map<String, Long> getTimeMarginsMs() {
+        return timeMarginsMs;
+    }
+
     @Override
     public void close() {
         observers.forEach(Cancellable::cancel);
@@ -260,6 +268,8 @@ public final class TopicManager implements AutoCloseable {
             compactionPauses.clear();
             deletedTopicAcls.clear();
             discovery.endTerm();
+            timeMargins.clear();
+            timeMarginsMs = Map.of();
             sizeMargins.clear();
             sizeMarginsMs = Map.of();
         }
@@ -369,21 +379,26 @@ public final class TopicManager implements AutoCloseable {
         Map<String, OriginTopic> topics = context.store().getCatalog().get().exportedTopics();
         MirrorConfig config = context.config().get();
         recordSizes.refreshSizes(topics);
-        SizeMarginEstimator.Result result = sizeMargins.updateMargins(
-                new SizeMarginEstimator.Observation(
-                        topics,
-                        recordSizes.getEndOffsets(),
-                        recordSizes.isMeasured() ? recordSizes.getSizes() : null,
-                        publisher.getConnectedSites(),
-                        context.store().getState().getEntries(DeliveredOffsets.class),
-                        context.nanoClock().getAsLong(),
-                        System.currentTimeMillis()),
-                name -> config.sites().keySet().stream()
-                        .filter(target ->
-                                !target.equals(context.site()) && config.hasFlow(context.site(), target, name))
+        SizeMarginEstimator.Observation observation = new SizeMarginEstimator.Observation(
+                topics,
+                recordSizes.getEndOffsets(),
+                recordSizes.isMeasured() ? recordSizes.getSizes() : null,
+                publisher.getConnectedSites(),
+                context.store().getState().getEntries(DeliveredOffsets.class),
+                context.nanoClock().getAsLong(),
+                System.currentTimeMillis());
+        List<String> targets = config.getOtherSites(context.site());
+        BiPredicate<String, String> hasFlow = (target, name) -> config.hasFlow(context.site(), target, name);
+        SizeMarginEstimator.Result bySize = sizeMargins.updateMargins(
+                observation,
+                name -> targets.stream()
+                        .filter(target -> hasFlow.test(target, name))
                         .toList());
-        sizeMarginsMs = result.marginsMs();
-        context.store().updateEntries(result.newDeliveries(), result.obsoleteDeliveries());
+        SizeMarginEstimator.Result byTime = timeMargins.updateMargins(observation, targets, hasFlow);
+        sizeMarginsMs = bySize.marginsMs();
+        timeMarginsMs = byTime.marginsMs();
+        context.store().updateEntries(bySize.newDeliveries(), bySize.obsoleteDeliveries());
+        context.store().updateEntries(byTime.newDeliveries(), byTime.obsoleteDeliveries());
     }
 
     private void setLeaderExports(@Nullable SiteExports exports) {
