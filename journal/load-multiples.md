@@ -75,7 +75,7 @@ In the first run, one broker of Harbor did not start, and Harbor's workers start
 ### What prevents it
 
 - **P5 at four times: the workers' CPU.** Without a fault, their machines were 74% busy on average and up to 96%, of which 28 points were the kernel with the network's tunnel. The position thread alone used 0.6 cores.
-  Checkpoints were 6 to 10 s old until a worker with queues of 533 ms handed over its shards. Its peers then did the same, 20 changes of a weight followed in 4 minutes, and the age reached 34 s before the cut. **So this overload outlasts its trigger**, for about 50 s.
+  Checkpoints were 6 to 10 s old until a worker with queues of 533 ms handed over its shards. One of its peers and a worker of each other site did the same within 17 s, weights changed 20 times in 4 minutes, and the age reached 34 s before the cut. **So this overload outlasts its trigger**, for about 50 s.
 - **P5 at twice: moves of shards, and slow brokers.** Both misses before the cut coincided with moves between healthy workers, and a move cost about 8 s.
   Without such moves, the third run still missed it, beside brokers and a worker that lost half of their CPU. That worker is what the rule is for, so **the result is inconclusive and the rule stays**. Loading a shard before its move would remove the cost, and is not built.
 - **P1: one slow broker's rounds.** The slow plain writes were at a site with a broker that lost 30 to 58% of its CPU. [The control](local-writes.md) shows that workers add to this. A transaction over 300 partitions waits for nearly every broker several times.
