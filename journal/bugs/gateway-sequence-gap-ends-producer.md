@@ -4,7 +4,7 @@ Fixed for Java and librdkafka, at the second attempt. **Found by** two independe
 
 **Symptom.** At a switch, a Java producer's batch overtook one that was in flight at the former site, and the new site rejected the earlier one 141 times.
 With gateways that served different sites behind one address, 9 of 10 librdkafka producers ended with `OUT_OF_ORDER_SEQUENCE_NUMBER`.
-Since a producer's connection waits 2 s for a silent site's answers, the overtaking failed 3 of the 21 scenarios of `GatewayFaultsIT`: the client learns the new leader on another connection meanwhile.
+The overtaking later failed 3 of the 21 scenarios of `GatewayFaultsIT`. A producer's connection now waits for the former site's answers, which presumably gives the client the time to learn the new leader on another one.
 
 **Cause.** A broker accepts any first sequence number of an unknown ID, and none after a gap. The gateway changed the ID only per generation, and did not know whether a batch had a pending predecessor.
 

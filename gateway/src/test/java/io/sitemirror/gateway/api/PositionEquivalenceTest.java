@@ -15,6 +15,8 @@ import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,6 +49,23 @@ class PositionEquivalenceTest extends GroupScenario {
         assertThat(listOffset(ORIGIN_PARTITION, ListOffsetsRequest.EARLIEST_TIMESTAMP))
                 .isEqualTo(expected);
         assertThat(fetchCommit(ORIGIN_PARTITION).committedOffset()).isEqualTo(expected);
+    }
+
+    /** It has asked for the end before its first fetch. */
+    @Test
+    void consumerThatSeeksToZeroReachesTheEndOfAnEmptyRecreatedOrigin() throws Exception {
+        site.origin.addFormerTopic();
+        long end = listOffset(ORIGIN_PARTITION, ListOffsetsRequest.LATEST_TIMESTAMP);
+        FetchResponseData response = SimulatedSite.callSession(
+                session, SampleRequests.createFetch(ORIGIN_PARTITION, VirtualOffsets.BEGINNING), 12);
+        RecordBatch batch =
+                ((MemoryRecords) response.responses().get(0).partitions().get(0).records()).firstBatch();
+        long position = batch == null ? VirtualOffsets.BEGINNING : batch.nextOffset();
+
+        expectFailure(
+                "gateway-empty-partition-end-unreachable",
+                "position",
+                () -> assertThat(position).as("position").isGreaterThanOrEqualTo(end));
     }
 
     @Test
