@@ -44,7 +44,7 @@ The wait asks the origin once in 5 s per partition. No format changes. It was no
 | Gap | Why |
 |---|---|
 | The origin lost records after the copy's end, within one leader epoch | It looks like any election. |
-| The copy has seen its topic's deletion | Nothing shows whether it was complete. |
+| The copy has seen its topic's deletion | Nothing stored shows whether it was complete. This includes a link that returns before the origin has listed the new topic, as in one run of `OutageFailoverIT`. |
 | The copy has no record yet | Nothing bounds the age of the origin's records. |
 | Deleted offsets | The origin's retention is already removing records. |
 

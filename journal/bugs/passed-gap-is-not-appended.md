@@ -20,3 +20,4 @@ The skip of seed 311 was [another bug](reused-history-id.md).
 
 **Tests.** `PassedGapTest.copyWaitsAtAProvenLossUntilItsUnreachablePeerReturns` and `copyWaitsBeforeALeaderEpochThatTheOriginHasLost`, and those seeds in `SurvivorSimulationTest`, failed before.
 The last assertion of `PassedGapTest.copyGetsThePassedRecordsWhenTheirHolderReturns`, whose origin has a size limit, is expected to fail.
+So are the two seeds of `SurvivorSimulationTest.survivorsReportEveryMissWithoutHistoryIds`, which still miss records without a report. `OutageFailoverIT.copyWaitsForTheOnlyHolderOfAFormerTopic` shows the wait on real processes.

@@ -97,6 +97,36 @@ class OutageFailoverIT extends NorthTopicFixture {
     /** Harbor passes the values from 100 to 199 while it cannot reach East, which holds them. */
     @Test
     void failoverRefusesToPassRecordsThatOnlyOneCopyHolds() throws Exception {
+        recreateTopicWhileOnlyEastHasItsEnd(Map.of("retention.bytes", "1000000000000"));
+        // Harbor would wait for the former topic while North reaches East, or if the origin had no size limit.
+        testbed.cutSite(EAST);
+        testbed.healSite(NORTH);
+        assertThat(topic.awaitLog(HARBOR, 299)).hasSize(200);
+        testbed.healSite(EAST);
+
+        JsonNode report = JavaPrograms.runCommand(testbed, 1, "failover", "--to", HARBOR, "--group", group.id());
+        assertThat(report.at("/groups/0/state").asText()).isEqualToIgnoringCase("diverged");
+        assertThat(report.at("/groups/0/skipped_record_count").isNull()).isTrue();
+    }
+
+    @Test
+    void copyWaitsForTheOnlyHolderOfAFormerTopic() throws Exception {
+        recreateTopicWhileOnlyEastHasItsEnd(Map.of());
+        // Harbor's first list from North must have the new topic, because a copy that sees the deletion does not wait.
+        topic.awaitLog(EAST, 299);
+        testbed.cutSite(EAST);
+        testbed.healSite(NORTH);
+        waitUntil(() -> assertThat(JavaPrograms.runCommand(testbed, "status", "--site", HARBOR)
+                        .get("problems"))
+                .anyMatch(problem -> problem.get("kind").asText().equals("longer_copy_at_peer")
+                        && problem.get("cause").asText().contains("has not answered yet")));
+
+        testbed.healSite(EAST);
+
+        assertThat(topic.awaitLog(HARBOR, 299)).hasSize(300);
+    }
+
+    private void recreateTopicWhileOnlyEastHasItsEnd(Map<String, String> configs) throws Exception {
         topic.awaitLog(HARBOR, LAST_VALUE);
         testbed.cutDirection(NORTH, HARBOR);
         testbed.cutDirection(EAST, HARBOR);
@@ -110,17 +140,8 @@ class OutageFailoverIT extends NorthTopicFixture {
         waitUntil(() -> assertThat(JavaPrograms.runCommand(testbed, "status", "--site", HARBOR)
                         .get("peers"))
                 .allMatch(peer -> peer.get("connection_count").asInt() == 0));
-        topic.createAtOrigin(Map.of("retention.bytes", "1000000000000"));
+        topic.createAtOrigin(configs);
         topic.produceRecords(100);
-        // Harbor would wait for the former topic while North reaches East, or if the origin had no size limit.
-        testbed.cutSite(EAST);
-        testbed.healSite(NORTH);
-        assertThat(topic.awaitLog(HARBOR, 299)).hasSize(200);
-        testbed.healSite(EAST);
-
-        JsonNode report = JavaPrograms.runCommand(testbed, 1, "failover", "--to", HARBOR, "--group", group.id());
-        assertThat(report.at("/groups/0/state").asText()).isEqualToIgnoringCase("diverged");
-        assertThat(report.at("/groups/0/skipped_record_count").isNull()).isTrue();
     }
 
     @Test

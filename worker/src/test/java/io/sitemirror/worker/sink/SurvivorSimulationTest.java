@@ -49,6 +49,17 @@ class SurvivorSimulationTest {
         }
     }
 
+    /** The topic is compacted, and its origin assigns no history IDs. */
+    @ParameterizedTest
+    @ValueSource(longs = {804_565, 808_966})
+    void survivorsReportEveryMissWithoutHistoryIds(long seed) {
+        expectFailure("passed-gap-is-not-appended", "longer_copy_at_peer", () -> {
+            try (SurvivorSimulation simulation = new SurvivorSimulation(new Random(new Random(seed).nextLong()))) {
+                simulation.runEpisodes();
+            }
+        });
+    }
+
     @Test
     void survivorsExchangeTwoLostTailsOnce() {
         expectFailure("survivors-exchange-tails-repeatedly", "is repeated or late", () -> {
