@@ -18,6 +18,9 @@ Two other conflicts have the same cause: a restart after a deletion beside a run
 
 Refusing every resolution with the further position would need no lineage. It was rejected because two runs with a common start, the usual conflict, skip nothing.
 
+A review found that the option's exit code was inverted: 0 if the command timed out without a resolution, because the state was accepted, and 1 after a resolution. An accepted conflict is now a success of a move only once it is resolved,
+or if `--from` leaves it alone. `acceptedConflictIsASuccessOnlyOnceItIsResolved` failed before.
+
 **Cost.** A script that resolves such a conflict needs `--accept conflict`, also if the further run began at the log start, which no record shows. The summary of a group has one new optional field. A worker of 0.3.0 omits it, so its groups are resolved as before.
 
 **Tests.** `ConflictResolutionTest`, whose five refusals fail without the fix. They replace two expected failures of `OpenPositionBugsTest`, which required that the workers choose the lower position by themselves.

@@ -6,6 +6,7 @@ import io.sitemirror.worker.position.query.FailoverReport;
 import io.sitemirror.worker.position.query.FailoverReport.State;
 import io.sitemirror.worker.position.query.MoveRequest;
 import io.sitemirror.worker.position.query.Verdict;
+import io.sitemirror.worker.runtime.Cancellable;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +24,23 @@ class ConflictResolutionTest extends TwoPartitionScenario {
         assertPositions(BUSY, 10, 900, 10);
 
         assertThat(moveGroup(east, State.CONFLICT).state()).isEqualTo(State.CONFLICT_RESOLVED);
+        assertPositions(BUSY, 900, 900, 900);
+    }
+
+    @Test
+    void acceptedConflictIsASuccessOnlyOnceItIsResolved() {
+        startAtTwoSites(10, 900);
+        commitPosition(east, IDLE, 5);
+        Cancellable commits =
+                mesh.simulation.scheduleRepeatedly(Duration.ofSeconds(2), () -> commitPosition(north, BUSY, 10));
+        mesh.advanceSeconds(10);
+        assertThat(isAcceptedMoveReady(east)).isFalse();
+        assertPositions(BUSY, 10, 900, 10);
+
+        commits.cancel();
+
+        assertThat(isAcceptedMoveReady(east)).isTrue();
+        mesh.advanceSeconds(5);
         assertPositions(BUSY, 900, 900, 900);
     }
 
@@ -122,6 +140,14 @@ class ConflictResolutionTest extends TwoPartitionScenario {
         }
         leaveGroup(north);
         leaveGroup(east);
+    }
+
+    /** Returns whether {@code failover --accept conflict} exits with 0. */
+    private boolean isAcceptedMoveReady(SimulatedSite target) {
+        List<FailoverReport> reports = new ArrayList<>();
+        MoveRequest request = SimulatedCommands.createResolution(GROUP, null);
+        new SimulatedCommands(mesh, reports::add).runFailover(target, request, Duration.ofSeconds(20));
+        return reports.get(reports.size() - 1).isReady(request.acceptedStates());
     }
 
     private void assertRefusal(SimulatedSite target, String lowerSite) {

@@ -155,13 +155,14 @@ public record FailoverReport(String target, List<String> unreachableSites, List<
         return isReady(Set.of());
     }
 
-    /** Like {@link #isReady()}, apart from the findings of {@code acceptedStates}. */
+    /** Like {@link #isReady()}, apart from the findings of {@code acceptedStates}. Accepting a conflict includes its resolution. */
     public boolean isReady(Set<State> acceptedStates) {
         return !groups.isEmpty()
                 && groups.stream()
                         .flatMap(group -> group.findings().stream())
-                        .allMatch(finding ->
-                                acceptedStates.contains(finding.cause().getState()));
+                        .map(finding -> finding.cause().getState())
+                        .allMatch(state ->
+                                acceptedStates.contains(state == State.CONFLICT_RESOLVED ? State.CONFLICT : state));
     }
 
     /**

@@ -106,7 +106,7 @@ public final class FailoverRun {
         summaries.forEach((group, ofGroup) -> {
             MoveAssessor assessor = new MoveAssessor(
                     sites.selectGroup(group), group, ofGroup, changesByGroup.getOrDefault(group, Set.of()), lagsMs);
-            groups.add(assessor.assessMove(request.acceptedStates()));
+            groups.add(assessor.assessMove(request));
             planCommands(group, assessor, request.mode().isMove() || summaries.size() <= MAX_GATE_GROUP_COUNT);
         });
         seedUnknownGroups(sites, summaries.keySet());
@@ -130,7 +130,7 @@ public final class FailoverRun {
                     .filter(assessor -> assessor.dependsOn(lostSite) || assessor.isUndescribed())
                     .toList();
             List<FailoverReport.Group> groups = assessors.stream()
-                    .map(assessor -> assessor.assessMove(request.acceptedStates()))
+                    .map(assessor -> assessor.assessMove(request))
                     .toList();
             results.add(new AffectedGroups(
                     lostSite,

@@ -108,7 +108,8 @@ final class MoveAssessor {
      * Call it once. By accepting {@code SUBSCRIPTION_UNKNOWN}, the caller confirms that the group reads here what it has read so
      * far. By accepting {@code OUTPUT_STRANDED} or {@code WOULD_SKIP}, it also declines to wait for output or a peer's records.
      */
-    FailoverReport.Group assessMove(Set<State> acceptedStates) {
+    FailoverReport.Group assessMove(MoveRequest request) {
+        Set<State> acceptedStates = request.acceptedStates();
         if (isUndescribed()) {
             addFinding(true, Cause.NOT_DESCRIBED);
         } else if (local.getShareGroup() || hasRemote(GroupSummary::getShareGroup)) {
@@ -119,6 +120,11 @@ final class MoveAssessor {
                 addFinding(local.getPassedConflictSitesList(), Cause.CONFLICT_WOULD_SKIP);
             } else {
                 addFinding(local.getConflictSitesList(), Cause.CONFLICT);
+            }
+            if (request.mode().isMove() && acceptedStates.contains(State.CONFLICT) && isConflictInScope()) {
+                // The accepted state must not make a success of a resolution that has not happened.
+                addFinding(listActiveSources(), Cause.ACTIVE_AT_SOURCE);
+                addFinding(listActiveSources().isEmpty(), Cause.CHECKPOINT_PENDING);
             }
             assessSkips(List.of());
         } else {
@@ -174,12 +180,14 @@ final class MoveAssessor {
     /** Returns whether the group is in a conflict among the sites of this move, and runs at the target or is known to have stopped. */
     boolean canResolveConflict() {
         List<String> participants = local.getConflictSitesList();
-        List<String> activeSites = listActiveSources();
-        boolean stopped = activeSites.isEmpty()
+        boolean stopped = listActiveSources().isEmpty()
                 && participants.stream().allMatch(site -> sites.isReachable(site) || sites.isDark(site, local));
-        return !participants.isEmpty()
-                && Stream.concat(participants.stream(), activeSites.stream()).allMatch(sites::isInvolved)
-                && (local.getActive() || stopped);
+        return !participants.isEmpty() && isConflictInScope() && (local.getActive() || stopped);
+    }
+
+    private boolean isConflictInScope() {
+        return Stream.concat(local.getConflictSitesList().stream(), listActiveSources().stream())
+                .allMatch(sites::isInvolved);
     }
 
     /** Returns whether the target's position in a conflict may have passed unread records, and the caller has not accepted that. */
