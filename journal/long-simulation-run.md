@@ -134,3 +134,18 @@ In 610788, the checkpoint has the first tail shortened to the records that the g
 |---|---|
 | `findTailReadEnd` takes the lowest of the gaps with one end and leader epoch, and so never returns a higher offset than before | The seed passes, as do the tests of `position` and `offsetsync`, except default seed 663 (`REPORTED_AGE`), which fails identically without the change. The wrong mark remains, and briefly lowers the origin's offset. |
 | Omit the mark if a gap has the same end | Not tried. Two restores of one backup also give two tails with one end, and a missing mark can skip records. |
+
+## New seeds at `2936f17a` and `6c935a1b`
+
+The target of 20,000 seeds on the final core is missed: three shared cores ran about 18,000 on two earlier commits. The second has the fixes of conflicts, restores and trials; later changes to positions concern only the answers of commands.
+
+| Commit | Seeds | Failed | Skips, lost rewinds and false successes |
+|---|---|---|---|
+| `2936f17a` | Over 5,000 position seeds between 8,100,000 and 8,129,999 | 14 | 8116096: [fixed](bugs/regained-checkpoint-undoes-rewind.md) |
+| `6c935a1b` | Positions 8,200,000 to 8,205,999 | 18 | 8203032: [open](bugs/lost-site-state.md#a-compacted-rewind-and-the-loss-of-the-whole-state) |
+| | Positions 8,400,000 to 8,402,999, three episodes | 24 | 8401701: the same. 8402716: the simulation expires a seed 1.3 s after its commit, which is an operator's deletion to the workers. |
+| | Histories 8,300,000 to 8,303,999, three episodes | 2 | 8300075 and 8301087: a defect of `SimulatedFeed` |
+
+That feed looked for the record before its position only in the copy's log. While the record waited in the sink, a change of the origin's worker made it report a divergence at the log end, again and again. Both seeds pass since it also compares the record that it delivered last.
+
+The other failures are repeats, ages or reports, and were not traced. Their most frequent oracles are `BOUNDED_REPEATS`, `REPORTED_AGE` and `STATE_ISOLATION`.
