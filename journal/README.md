@@ -9,6 +9,10 @@ Each file records one design decision: the problem, every option with its number
 - [Where the main job's time goes](time-breakdown.md)
 - [Slow machines and a site's return, on separate machines](slow-machines.md)
 - [All dimensions at once](load-multiples.md)
+- [Local writes with and without workers](local-writes.md)
+- [A worker's heap, descriptors and positions at their limits](worker-limits.md)
+- [The record path at its limits on one machine](record-path-limits.md)
+- [The gateway's limits, and its fault scenarios](gateway-limits.md)
 - [Measurements that the documents had up to 5029e5a0](earlier-measurements.md)
 - [An operator's drill from the manual](operator-drill.md)
 - [The baseline](baseline.md)
@@ -39,6 +43,7 @@ Each file records one design decision: the problem, every option with its number
 - [Copying from a peer](peer-copies.md)
 - [Lost tails that a copy has passed](passed-gap-audit.md)
 - [Appending a passed lost tail late](late-copies.md)
+- [Waiting at a gap for a peer that no site reaches](silent-peer-wait.md)
 - [Crossing a link once](link-relay.md)
 - [A loss stays until it is acknowledged](incidents.md)
 
