@@ -49,6 +49,7 @@ A literal grant to all principals is not imported instead. That ends with an exe
 
 **Wrong guess.** The first version did not mark its denials. `FormerDenials` took them for the origin's, and kept them for good.
 It also took the fence marker of a partition that the new topic lacks for a former record. An independent model's test got a lasting denial by recreating an empty topic with fewer partitions (`CopyTrimmerIT.entriesAfterTheLastRecordOfASurplusPartitionAreNoFormerRecords`).
+That correction ended the restriction while such a partition still awaited a peer's records, which the next test read. Each peer must now name an end that the partition has reached (`surplusPartitionMayGetFormerRecordsWhileAPeerDoesNotAnswer`).
 
 **Cost.** One catalog entry per ended topic with `sync-acls`, and one field of an imported ACL. A new principal cannot read the copies for the former topic's retention, or for good if that is unlimited, unless the topic is exempted.
 So it is for all principals if a tool deletes the grants more than a cycle before the topic.

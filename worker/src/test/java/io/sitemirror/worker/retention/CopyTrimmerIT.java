@@ -379,6 +379,16 @@ class CopyTrimmerIT {
     }
 
     @Test
+    void surplusPartitionMayGetFormerRecordsWhileAPeerDoesNotAnswer() {
+        harbor.copyRecords(0, 10);
+        harbor.deleteRecordsBefore(10);
+
+        harbor.unreachableSites = Set.of("east");
+
+        assertThat(harbor.mayRetainRecordsInSurplusPartition()).isTrue();
+    }
+
+    @Test
     void emptyFormerTopicLeavesNoRecords() {
         harbor.recreateOrigin();
         harbor.copyRecords(0, 10);
