@@ -27,3 +27,6 @@ JoinGroup now ends each start (`memberThatKeepsItsPartitionInARebalanceGetsTheLo
 **A third regression,** found by an independent model's test: the first lookup of `latest` took the log start, and any fetch removed the note. Of two groups with Sarama's default client ID, the current one repeated the log and the lagging one skipped it.
 Sarama looks up the end and the start, and repeats that only to reset. Only that repetition now takes the note, and only a fetch at the noted position removes it (`memberOfAnotherGroupLeavesTheLogStartToTheOneThatResets`).
 `endOffsets` after `committed()` is therefore right for a cooperative member too.
+
+A model's review found that this made a member skip whose connection ended between its check and its reset. A connection that ends after such a lookup now passes the log start to the next one of its client ID (`memberWhoseConnectionEndsBeforeItsResetGetsTheLogStart`).
+It still skips if the gateway has not noticed the end by then, because its lookup equals the first one of another group. `memberThatResetsInTheFirstLookupOfAConnectionGetsTheLogStart` is expected to fail.

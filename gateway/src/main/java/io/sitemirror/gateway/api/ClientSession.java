@@ -113,6 +113,7 @@ public final class ClientSession implements RequestHandler {
     @Override
     public void close() {
         fetches.close();
+        offsetLists.close();
         context.broker().close();
     }
 

@@ -37,6 +37,7 @@ final class ListOffsetsHandler {
     private final SessionContext context;
     private final TopicAccess access;
     private final PolicyResets resets;
+    private String lastClientId = "";
 
     ListOffsetsHandler(SessionContext context, TopicAccess access, PolicyResets resets) {
         this.resets = resets;
@@ -47,6 +48,12 @@ final class ListOffsetsHandler {
     CompletableFuture<ListOffsetsResponseData> listOffsets(Request request, ListOffsetsRequestData body) {
         return access.checkTopics(request, body.topics(), ListOffsetsTopic::name)
                 .thenCompose(errors -> sendLocalRequest(request, body, errors));
+    }
+
+    /** A consumer whose connection ends within its check of the bounds resets its position on the next one. */
+    void close() {
+        resets.listCheckedPartitions()
+                .forEach(partition -> context.site().clientPositions().recordInterruptedCheck(lastClientId, partition));
     }
 
     private CompletableFuture<ListOffsetsResponseData> sendLocalRequest(
@@ -140,7 +147,9 @@ final class ListOffsetsHandler {
             return timestamp;
         }
         ClientPositions positions = context.site().clientPositions();
-        if (resets.hasListedBounds(partition) && positions.takeDeletedStart(clientId, partition)) {
+        lastClientId = clientId;
+        if ((resets.hasListedBounds(partition) && positions.takeDeletedStart(clientId, partition))
+                || positions.takeInterruptedCheck(clientId, partition)) {
             resets.recordOutOfRange(partition);
         }
         resets.recordEndLookup(partition);

@@ -1,6 +1,7 @@
 package io.sitemirror.gateway.api;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
 
@@ -38,6 +39,13 @@ final class PolicyResets {
 
     boolean hasListedBounds(TopicPartition partition) {
         return states.get(partition) == State.LISTED_BOUNDS;
+    }
+
+    /** Returns the partitions whose lookups no fetch or reset has followed. */
+    List<TopicPartition> listCheckedPartitions() {
+        return states.keySet().stream()
+                .filter(partition -> !isOutOfRange(partition))
+                .toList();
     }
 
     /** Returns whether a reset on this connection must pass no record. */

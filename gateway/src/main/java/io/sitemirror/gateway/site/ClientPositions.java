@@ -40,6 +40,7 @@ public final class ClientPositions {
     private final Map<Key, List<FetchRun>> runs = new ConcurrentHashMap<>();
     private final Set<Key> outOfRangeKeys = ConcurrentHashMap.newKeySet();
     private final Map<Key, List<Long>> deletedStarts = new ConcurrentHashMap<>();
+    private final Set<Key> interruptedChecks = ConcurrentHashMap.newKeySet();
     private final Map<Key, Long> checkpoints = new ConcurrentHashMap<>();
 
     /** The runs of all connections may use {@code heapBytes}. */
@@ -133,6 +134,7 @@ public final class ClientPositions {
     public void recordDeletedStart(String clientId, TopicPartition partition, long position) {
         if (deletedStarts.size() >= MAX_ENTRY_COUNT) {
             deletedStarts.clear();
+            interruptedChecks.clear();
         }
         deletedStarts.merge(
                 new Key(clientId, partition),
@@ -152,7 +154,21 @@ public final class ClientPositions {
         return found.get();
     }
 
-    /** Removes one such record of {@code position}, because a member has begun to fetch there. */
+    /** Records that a connection has ended after a lookup of the log end, which matters only while a deleted start is recorded. */
+    public void recordInterruptedCheck(String clientId, TopicPartition partition) {
+        Key key = new Key(clientId, partition);
+        if (deletedStarts.containsKey(key) && interruptedChecks.size() < MAX_ENTRY_COUNT) {
+            interruptedChecks.add(key);
+        }
+    }
+
+    /** Returns whether the next lookup of the log end is a reset. The deleted start stays, because it can be another group's. */
+    public boolean takeInterruptedCheck(String clientId, TopicPartition partition) {
+        Key key = new Key(clientId, partition);
+        return interruptedChecks.remove(key) && deletedStarts.containsKey(key);
+    }
+
+    /** Removes one deleted start at {@code position}, because a member has begun to fetch there. */
     public void removeDeletedStart(String clientId, TopicPartition partition, long position) {
         deletedStarts.computeIfPresent(
                 new Key(clientId, partition), (key, known) -> removeElement(known, known.indexOf(position)));

@@ -14,6 +14,8 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A consumer whose position is deleted continues at the log start, whichever connections its client uses. */
 class DeletedPositionTest extends GroupScenario {
@@ -61,6 +63,32 @@ class DeletedPositionTest extends GroupScenario {
 
         fetchRecords(session, LOG_START);
         assertThat(listLatestOffset()).isEqualTo(LOG_END);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void memberWhoseConnectionEndsBeforeItsResetGetsTheLogStart(boolean listsStart) throws Exception {
+        startDeletedMember();
+        listLatestOffset();
+        if (listsStart) {
+            listOffset(ORIGIN_PARTITION, ListOffsetsRequest.EARLIEST_TIMESTAMP);
+        }
+        session.close();
+        reconnect();
+
+        assertThat(listBounds()).containsExactly(LOG_START, LOG_START);
+    }
+
+    /** The gateway has not noticed that the connection of its earlier lookups has ended. Another group sends the same. */
+    @Test
+    void memberThatResetsInTheFirstLookupOfAConnectionGetsTheLogStart() throws Exception {
+        startDeletedMember();
+        long position = listLatestOffset();
+
+        expectFailure(
+                "gateway-reset-depends-on-connection",
+                "reset position",
+                () -> assertThat(position).as("reset position").isEqualTo(LOG_START));
     }
 
     /** Both groups have Sarama's default client ID. */
@@ -162,6 +190,13 @@ class DeletedPositionTest extends GroupScenario {
                 "gateway-reset-depends-on-connection",
                 "reset position",
                 () -> assertThat(listLatestOffset()).as("reset position").isEqualTo(LOG_START));
+    }
+
+    private void startDeletedMember() throws Exception {
+        site.storeOriginOffset(2, 0);
+        callSession(session, new HeartbeatRequestData().setGroupId("billing").setMemberId("member"), 3);
+        fetchCommit(ORIGIN_PARTITION);
+        reconnect();
     }
 
     /** Sends Sarama's two lookups. */
