@@ -1,6 +1,7 @@
 package io.sitemirror.gateway.log;
 
 import static io.sitemirror.gateway.testing.SimulatedLog.toPosition;
+import static io.sitemirror.testing.KnownBug.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sitemirror.client.OriginHeader;
@@ -68,6 +69,24 @@ class SearchingLookupTest {
                 .findCommittedPosition(simulated.openLog(), 9, 0)
                 .join();
         assertThat(findLocalPosition(simulated, committed).kind()).isEqualTo(LocalPosition.Kind.DELETED);
+    }
+
+    @Test
+    void compactedOffsetAboveTheLogStartIsNotDeleted() {
+        SimulatedLog simulated = new SimulatedLog(false);
+        simulated.appendRecords(10);
+        simulated.appendRecords(50);
+        simulated.appendRecords(10);
+        simulated.compactBatch(1);
+        simulated.deleteRecords(10);
+
+        assertThat(findLocalPosition(simulated, toPosition(9)).kind()).isEqualTo(LocalPosition.Kind.DELETED);
+        expectFailure(
+                "gateway-compacted-offset-is-out-of-range",
+                "compacted offset",
+                () -> assertThat(findLocalPosition(simulated, toPosition(30)).kind())
+                        .as("compacted offset")
+                        .isEqualTo(LocalPosition.Kind.WITHIN));
     }
 
     @Test

@@ -131,6 +131,13 @@ public final class SimulatedLog implements LogAccess, Provenance {
         passedMarkerCount++;
     }
 
+    /** Removes a batch that is not the last, and keeps the log start. */
+    public void compactBatch(int index) {
+        long baseOffset = index == 0 ? 0 : batches.get(index - 1).endOffset();
+        long batchEndOffset = batches.remove(index).endOffset();
+        entries.removeIf(entry -> entry.localOffset() >= baseOffset && entry.localOffset() < batchEndOffset);
+    }
+
     public void truncateBatches(int batchCount) {
         batches.subList(batches.size() - batchCount, batches.size()).clear();
         endOffset = batches.isEmpty() ? 0 : batches.get(batches.size() - 1).endOffset();
