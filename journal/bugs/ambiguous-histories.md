@@ -44,3 +44,5 @@ Taking it for an advance would skip the records between the two sites' starts, s
 All four runs on 40 brokers per site reported it for about ten seconds after the failover, and again after the failback, for groups that nobody had reset. The load's lightweight groups commit without members and without a leader epoch.
 Their first commit at a new site therefore equals an operator's reset, and lowers the other sites if the group has started on an old or clamped translation.
 The report is accurate, and the result is repeats. [Later traces](translation-before-first-commit.md#the-benchmarks-moves) show three variants.
+
+An independent model's review could not break the twins of seeds 7006714 and 7020899. Their row remains a bug, because [the guarantees](../../docs/guarantees.md#ambiguous-histories) promise the side that repeats or refuses.
