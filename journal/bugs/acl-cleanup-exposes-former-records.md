@@ -48,8 +48,8 @@ A literal grant to all principals is not imported instead. That ends with an exe
 | Deny an operator's local grant | Rejected. It is the decision of the site that holds the records. |
 
 **Wrong guess.** The first version did not mark its denials. `FormerDenials` took them for the origin's, and kept them for good.
-It also took the fence marker of a partition that the new topic lacks for a former record. An independent model's test got a lasting denial by recreating an empty topic with fewer partitions (`CopyTrimmerIT.entriesAfterTheLastRecordOfASurplusPartitionAreNoFormerRecords`).
-That correction ended the restriction while such a partition still awaited a peer's records, which the next test read. Each peer must now name an end that the partition has reached (`surplusPartitionMayGetFormerRecordsWhileAPeerDoesNotAnswer`).
+It also takes the fence marker of a partition that the new topic lacks for a former record. An independent model's test got a lasting denial by recreating an empty topic with fewer partitions (`CopyTrimmerIT.entriesAfterTheLastRecordOfASurplusPartitionAreNoFormerRecords`, expected to fail).
+Two corrections were undone. `456477ac` ignored the markers, and so ended the restriction while such a partition still awaited a peer's records, which a further test read. `542b07bb` also asked the peers, and that test still read them, presumably because they arrived between the two checks. The needless denial is the smaller harm.
 
 **Cost.** One catalog entry per ended topic with `sync-acls`, and one field of an imported ACL. A new principal cannot read the copies for the former topic's retention, or for good if that is unlimited, unless the topic is exempted.
 So it is for all principals if a tool deletes the grants more than a cycle before the topic.

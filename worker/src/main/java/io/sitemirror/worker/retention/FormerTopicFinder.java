@@ -46,20 +46,15 @@ final class FormerTopicFinder {
     }
 
     /** Returns false only if each partition of {@code copy} has reached the current origin topic, and retains no earlier record. */
-    static boolean mayRetainFormerRecords(
-            RemoteTopic copy, Function<CopyId, OffsetMap> offsetMaps, RetentionContext context) {
-        TopicAdmin admin = context.admin();
+    static boolean mayRetainFormerRecords(RemoteTopic copy, Function<CopyId, OffsetMap> offsetMaps, TopicAdmin admin) {
         Map<TopicPartition, Long> formerEnds = new HashMap<>();
         Map<TopicPartition, OffsetSpec> formerPartitions = new HashMap<>();
         for (CopyPartition partition : CopyPartition.listPartitions(copy)) {
-            OffsetMap map = offsetMaps.apply(partition.getId());
-            boolean surplus = partition.index() >= copy.origin().partitionCount();
-            if (surplus && (map.segments().isEmpty() || copy.adoptedPrefixes().containsKey(partition.index()))) {
+            if (partition.index() >= copy.origin().partitionCount()) {
                 formerPartitions.put(partition.getTopicPartition(), OffsetSpec.latest());
                 continue;
             }
-            // Only fence markers follow the last record of a partition that the current topic lacks.
-            long formerEnd = surplus ? map.getRecordsEndOffset() : findFormerEnd(partition, map);
+            long formerEnd = findFormerEnd(partition, offsetMaps.apply(partition.getId()));
             if (formerEnd < 0) {
                 return true;
             }
@@ -72,18 +67,7 @@ final class FormerTopicFinder {
                 (partition, failure) -> {});
         return logStarts.size() < Math.max(1, copy.partitionCount())
                 || logStarts.entrySet().stream()
-                        .anyMatch(start -> start.getValue() < formerEnds.getOrDefault(start.getKey(), Long.MAX_VALUE))
-                || mayReceiveFormerRecords(copy, context);
-    }
-
-    /** A partition that the current topic lacks never passes the former one, so it takes a peer's records at any time. */
-    private static boolean mayReceiveFormerRecords(RemoteTopic copy, RetentionContext context) {
-        List<CopyPartition> surplusPartitions = CopyPartition.listPartitions(copy).stream()
-                .skip(copy.origin().partitionCount())
-                .toList();
-        PeerProgress peers = new PeerProgress(context);
-        peers.refreshEnds(surplusPartitions);
-        return !surplusPartitions.stream().allMatch(peers::hasReachedAllPeers);
+                        .anyMatch(start -> start.getValue() < formerEnds.getOrDefault(start.getKey(), Long.MAX_VALUE));
     }
 
     /** Returns the copy offset below which records of former topics can be, or -1 if more can follow. */

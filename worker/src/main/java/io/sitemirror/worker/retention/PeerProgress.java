@@ -115,15 +115,6 @@ final class PeerProgress {
         return offset;
     }
 
-    /** Returns whether each peer has named an end of {@code partition} that the local copy has reached. */
-    boolean hasReachedAllPeers(CopyPartition partition) {
-        PartitionState state = getState(partition);
-        CopyEnd localEnd = state.previousLocalEnd;
-        return getPeers(partition).stream()
-                .map(state.endsByPeer::get)
-                .allMatch(end -> end != null && localEnd != null && localEnd.reaches(end));
-    }
-
     /** Returns the copies of which a peer lacks records that this site already had in the previous round. */
     Set<Uuid> getLaggingTopicIds() {
         return Set.copyOf(laggingTopicIds);

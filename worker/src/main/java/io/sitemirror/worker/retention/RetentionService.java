@@ -120,7 +120,7 @@ public final class RetentionService implements AutoCloseable {
 
     /** See {@link FormerTopicFinder#mayRetainFormerRecords}. Blocks while it looks up offsets. */
     public boolean mayRetainFormerRecords(RemoteTopic copy) {
-        return FormerTopicFinder.mayRetainFormerRecords(copy, this::getLoadedMap, context);
+        return FormerTopicFinder.mayRetainFormerRecords(copy, this::getLoadedMap, context.admin());
     }
 
     private OffsetMap getLoadedMap(CopyId partition) {

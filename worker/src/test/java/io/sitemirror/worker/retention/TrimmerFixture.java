@@ -137,7 +137,7 @@ final class TrimmerFixture implements AutoCloseable, RetentionContext.Sites {
     }
 
     boolean mayRetainFormerRecords() {
-        return FormerTopicFinder.mayRetainFormerRecords(createCopy(), id -> map, context);
+        return FormerTopicFinder.mayRetainFormerRecords(createCopy(), id -> map, context.admin());
     }
 
     /** The origin has no partition, so the copy's only one is a former topic's. */
@@ -146,7 +146,7 @@ final class TrimmerFixture implements AutoCloseable, RetentionContext.Sites {
         OriginTopic origin =
                 new OriginTopic(copy.origin().site(), copy.origin().name(), Uuid.randomUuid(), 0, Map.of());
         return FormerTopicFinder.mayRetainFormerRecords(
-                new RemoteTopic(origin, copy.name(), topicId, 1, 0, true), id -> map, context);
+                new RemoteTopic(origin, copy.name(), topicId, 1, 0, true), id -> map, context.admin());
     }
 
     void deleteRecordsBefore(long offset) {
