@@ -74,3 +74,27 @@ an operator's retention that spreads, a restarted site without peers, a passed g
 | A consumer without leader epochs runs through a truncation | It passes the records itself, without SiteMirror. |
 | A gateway's `latest` consumer in a recreated, empty partition | The gateway's simulated origin cannot be recreated. |
 | A forward reset with Kafka's tools in a recreated topic | `ResetCommandScopeTest` requires the opposite for a consumer with the same commits. |
+
+## Later changes
+
+An independent model's review of a4fb25b9 to babb9c97, b975a311 to 2936f17a, and 2936f17a to 3a6c60e2. It read the differences, and ran no test. These changes are looser, or changed a test's input:
+
+| Test or limit | Change | Verdict | Now |
+|---|---|---|---|
+| `OutageFailoverIT`, `LostTailIT`, four cases of `PeerCopyTest`, and `PassedGapTest` | Their origin has a size limit, which rules out [the wait for a peer](silent-peer-wait.md). | A changed workload. They need a passed gap, and keep their assertions. No test on real processes had the default configs, with which the partition now stops. | `copyWaitsForTheOnlyHolderOfAFormerTopic` has them. The docs say that each takeover restarts the 15 minutes. |
+| `SurvivorSimulationTest`, seeds 424 and 889 | They were expected failures, and pass. | The wait only changed their histories, so an open miss without a report had no test. | Seeds 804565 and 808966 are expected failures. |
+| `LateCopyTest`, `SurvivorSimulation.waitForPassedRecords` | Deleted | Looser. Their [fix was undone](late-copies.md). | P8 is unchanged. The miss is a known bug with an expected failure. |
+| `DeletedPositionTest` | A reset needed a check of the bounds on the same connection. | Looser. A member that reconnected in between got the log end, which skips. | Fixed in 9c623d5a, unless the gateway has not noticed the connection's end. That is a known bug. |
+| `ReportChecker`, `GroupDecisionSimulationTest`, `GroupChanges` | They accept `conflict` to resolve one. | As strict for skips. No oracle judges whether a refusal was necessary, and none checked that option's exit code, which was 0 without a resolution and 1 with one. | The exit code is fixed in 32a945c3. |
+| `GatewayFaultsIT`, a group without a checkpoint | While North is cut off, it awaits only the writes that Harbor has stored. | Wrong before, because North can strand acknowledged writes. | It still requires all of them after the failback. |
+| `TrialRunTest`, a completed move | It became an expected failure. | A regression that repeats | Fixed in 2ed805ac for a move with `failover`. The rest is a known bug. |
+| `CopyTrimmerIT`, a surplus partition with only markers | It became an expected failure. | Its fix exposed former records, and was undone. A reader now stays denied. | A known bug |
+| Memory | 560 bytes per position instead of 450, 2 KB per group instead of 1.5, and one gateway connection per 40 KiB of heap | Narrower, and not measured by the review. The upgrade step still had the former figure. | The changelog is corrected. |
+| A reset that is lost while its group runs elsewhere | It lost the label **Bug**. | The two histories have the same records, but the choice contradicts [the rule for ambiguous histories](../docs/guarantees.md#ambiguous-histories). | It has the label again. |
+
+These are as strict as before:
+
+- `FailoverEvidenceTest` pauses copying in three cases, and its conflict has a lower position. New cases cover a filling copy and a further position.
+- `SimulatedFeed` reports one false divergence less. No oracle changed.
+- `DisturbedSendersTest`, `ShaperTest` and `SocketGateTest` count Ethernet frames. That makes P6 stricter, and the least recovery time 1.2% longer. The product's reserve fraction was chosen with the first of them, whose factor and seeds are unchanged.
+- `SlowBrokerCreditTest` keeps its former case. Seed 180 of the history simulation is no longer exempt.
