@@ -127,3 +127,28 @@ The state of the targets for release 0.3.0. Bold results miss their target. A fi
 | Losses and skips | Fixed: adopted records at a replacement site, a reset that ends a conflict, trials of a group's topics, and two skips after a restore. An independent test found five bugs in those fixes, which are fixed, one in part. **Those last fixes and the speed changes have had no independent test.** |
 | Still open | **Three skips after a restore that reuses a leader epoch, one without a test; two false successes of `failover` in simulated seeds, without a test; a shorter holding of adopted records; a reused history ID**; and the earlier lost tail in a compacted copy and log start as the gateway's end |
 | `upgrade-test` from `35f0e04a`, and `chaos`, at `e52ce56d` | The upgrade held every exercised promise. `chaos` [**missed P5**](bugs/consecutive-takeovers.md) with 12.1 and 15.4 s, as `35f0e04a` did with 15.6 s, and held the others that it exercised. |
+
+## Limits and further bugs, at `3a6c60e2`
+
+The runs are in [local-writes.md](local-writes.md), [load-multiples.md](load-multiples.md), [worker-limits.md](worker-limits.md), [record-path-limits.md](record-path-limits.md) and [gateway-limits.md](gateway-limits.md). Most precede the last fixes.
+
+| Target | Result |
+|---|---|
+| Independent tests find no new bug | **45 found**: 16 by three independent tests, 8 by three tests of the fixes, 3 by a review, and 18 in runs and simulations. 34 are fixed, some in part, and **11 are open**. Ten were regressions of these fixes; **two of those are open**, and one is fixed in part. |
+| Workers do not lengthen local writes | **They do.** Pacing the creation of copies, and limiting batches, shortened them. **At a saturated leader they still took 43 s**, against 4 to 14 s without workers. |
+| Twice and four times the load hold every promise | Both complete, with exact copies and no skip. **Both miss P1's time bound and P5**, with checkpoints of 13 to 18 s and 55 s, and 87 s after a site's return at twice the load. |
+| 1,000 gateway members through a switch | No skip, with one gateway. **The longest pause was 30.6 s**, on a saturated machine. |
+| One account per resource | A worker's heap and descriptors, and a gateway's buffers and connections. **Not a worker's direct memory, nor a gateway's tables of members and producers.** A heap admits 38 to 54% fewer positions than in 0.3.0. |
+| No overload outlasts its trigger | Three are fixed. **[Moves of shards](bugs/shard-moves-prolong-overload.md), and a pause with 60,000 subscriptions, still do** for up to a minute. |
+| The budget holds on the wire, and is used | Ethernet frames are charged. **A quarter of a small budget stays unused.** |
+| 30,000 partitions, 200,000 groups, a hot partition, and a site's failure in a backlog | No exit, loss or stall that needs an operator. **A million first positions made checkpoints 45 s old.** |
+| A copy gets the records of a gap whose holder is unreachable | **In part**: it [waits](silent-peer-wait.md) at a certain loss, which halved the simulated misses. |
+| 20,000 survivor seeds without a silent miss | **Two miss records without a report**, at `8fa02ead` |
+| 20,000 position seeds on the final core | **About 18,000, on earlier commits.** One new lost rewind is open, and about 50 failures with repeats or delays are not traced. |
+| An ordinary move is no rewind | **No**: 332 reports in the benchmark's move and failback |
+| The reproductions of 0.3.0 | 55 of 56 exit with 0, at `9b16ef8f` and `615cd0dd`. **[The log start as the end](bugs/gateway-end-offset-is-log-start.md) remains**; a fix was undone. The four of slow machines had 9.2, 7.4, 2.0 and 8.3 s. |
+| The reproductions of earlier releases | 79 of 83 exit with 0 at `63f954a5`, **before most of these fixes**. **Old clients still receive markers.** That of 16,500 topics timed out on 3 and 4 cores, and passed on 11 at `615cd0dd`, with the last copy after 308 s. Two measure ages through commit metadata, which 0.3.0 no longer copies by default; with `groups.copy-metadata` they pass at `3a6c60e2`. |
+| `GatewayFaultsIT` | 21 of 21 at `dafb98d2`. **Not with two gateways behind one address.** |
+| `upgrade-test` from `35f0e04a`, at `615cd0dd` | Every exercised promise held; P8 was not exercised. **`chaos` was not run outside CI.** |
+| Each fix has a test that was seen failing, and an independent test | **Not all.** Several tests of copies and of the gateway were not run without their fixes, and the fixes that only simulations show had no test on real processes. |
+| Each open bug has a test that is expected to fail | **Not** the two overloads, blocked writes, wide first commits, a static member behind a gateway, a deleted position after a switch, a late time margin, and a planned move's wait. |
